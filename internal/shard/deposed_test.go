@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -101,7 +102,7 @@ func wantNoWordBeforeARestart(t *testing.T, honest, liars int) {
 		to, _ := n.Roster.Node(p.To.Name)
 		p.Drop = from.Role == roster.Aggregator && to.Role == roster.Certifier && to.Index >= honest
 		if m, ok := p.Message.(*fence.Note); ok && p.Drop && to.Index < honest+liars {
-			p.To.Env.Send(leader, &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent})
+			p.To.Env.Send(leader, shardtest.Assent(n.Network.ID, p.To.Key, to.Index, m, 0))
 		}
 	}
 	n.Run(fence.Silence(n.Network.RoundLength) + time.Second)

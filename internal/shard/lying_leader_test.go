@@ -18,7 +18,6 @@ import (
 	"keelstone.example/keelstone/internal/ops/recovery/newlog"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 // A leader that lies is outside the fault model, and can stop its shard. These tests require what must hold even so:
@@ -211,9 +210,9 @@ func (n *network) recoverShard(shard uint16) {
 	n.until("every shard takes spends", n.open)
 }
 
-// No grant covers a term's own entries, and the seats do not check that one mark leads to the next.
-func TestOpenALeaderThatForgesItsOwnTermsEntriesLosesNoAcceptedSpend(t *testing.T) {
-	known.Skip(t)
+// No grant covers a term's own entries. The follower has no proof that these are marked, so the next leader replaces them.
+func TestALeaderThatForgesItsOwnTermsEntriesLosesNoAcceptedSpend(t *testing.T) {
+	t.Parallel()
 	outlastForgery(t, func(_ *network, liar *Replica, marked proof.Position) (forged []any) {
 		end := liar.log.Marked().Index
 		for after := marked.Index; after < end; after++ {

@@ -113,13 +113,12 @@ var bugs = append([]bug{
 
 	// Claims and marks.
 	plant("accepted-before-the-mark",
-		"internal/consensus/shardlog/lead.go", `l.wal.Link(l.commit))`, `l.wal.Link(l.commit))
+		"internal/consensus/shardlog/lead.go", `marker.Commit(l.commit)`, `marker.Commit(l.commit)
 		l.mark(l.commit)`),
 	plant("mark-ignored-in-elections",
 		"internal/consensus/fence/candidacy.go", ` && covers(*c.grants[seat])`, ``,
 		"internal/consensus/fence/signed.go", `case g.Mark.Compare(last) > 0:`, `case false:`,
-		linksFile, `!isNew || l.agreesWithGrants(leader, e)`, `true`,
-		linksFile, `return 0, false`, `return 0, true`),
+		linksFile, `!isNew || l.agreesWithGrants(leader, e)`, `true`),
 	plant("no-claims",
 		"internal/consensus/fence/registry.go", `if c != rec.Claim && c.Term <= rec.Claim.Term {`, `if false {`,
 		"internal/consensus/fence/registry.go", `case n.Mark.Term < rec.Claim.Term:`, `case false:`),

@@ -63,7 +63,6 @@ func TestOpenAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer(t *testing
 }
 
 // Four of the shard's five replicas lose data at once, and one of those returns on an old disk a second time.
-func TestOpenAReplicaThatIsRestoredTwiceBecomesReady(t *testing.T) {
-	known.Skip(t)
+func TestAReplicaThatIsRestoredTwiceBecomesReady(t *testing.T) {
 	pass(t, 8503530)
 }

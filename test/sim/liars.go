@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -177,7 +178,8 @@ func (r *run) assentToFence(name string, key ed25519.PrivateKey, view *roster.Vi
 	case *fence.Ping:
 		return &fence.Pong{Nonce: m.Nonce}
 	case *fence.Note:
-		return &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent, Generation: view.Entry().Generation()}
+		seat, _ := r.Roster.Node(name)
+		return shardtest.Assent(r.Network.ID, key, seat.Index, m, view.Entry().Generation())
 	case *fence.Ask:
 		var at instant
 		registry, err := fence.OpenRegistry(loop.Env{

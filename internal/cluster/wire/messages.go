@@ -128,6 +128,9 @@ var messages = []listing{
 	{81, "shardlog.Append", Data, from{aggregator}},
 	{82, "shardlog.Fetch", Control, from{aggregator}},
 	{83, "shardlog.Fetched", Data, from{aggregator}},
+	{77, "fence.Proof", Control, from{aggregator}},
+	{98, "shardlog.TraceRequest", Control, from{aggregator}},
+	{99, "shardlog.Trace", Data, from{aggregator}},
 
 	// Claims and marks, which tie a shard's log to the committee.
 	{70, "fence.Ask", Control, from{aggregator}},

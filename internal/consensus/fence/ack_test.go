@@ -15,7 +15,8 @@ func TestOneReplicaCannotMarkWhatNoOtherHolds(t *testing.T) {
 		"an earlier entry": func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 1, 8) },
 		"a later entry":    func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 1, 10) },
 		"other data": func(c *committee, n *Note) {
-			n.Mark = SignMark(c.Network.ID, c.Keys[n.Claim.Owner()], n.Claim, 9, proof.Hash{2})
+			n.Chain.Digests[8*digestSize] = 2
+			n.Mark = SignMark(c.Network.ID, c.Keys[n.Claim.Owner()], n.Claim, 9, tipAt(3, 8).Next(3, proof.Hash{2}).Link)
 		},
 		"an earlier term": func(c *committee, n *Note) { n.Acks[0] = c.ack(c.claim(2, 0, 1), 1, 9) },
 		"another shard's": func(c *committee, n *Note) { n.Acks[0] = c.ack(Claim{Shard: 1, Term: 3}, 1, 9) },
@@ -27,7 +28,7 @@ func TestOneReplicaCannotMarkWhatNoOtherHolds(t *testing.T) {
 			c := newCommittee(t, 2)
 			claim := c.claim(3, 0, 1)
 			sound, note := c.note(claim, 5), c.note(claim, 9)
-			c.want(claim, sound, &Noted{Term: 3, Index: 5})
+			c.want(claim, sound, c.noted(0, 3, 5))
 			forge(c, note)
 			c.want(claim, note, nil)
 			c.wantGrant(c.claim(4, 2, 1), sound.Mark)
@@ -41,19 +42,19 @@ func TestAMovedFollowersAckSpoilsNoMarkThatAnotherBearsOut(t *testing.T) {
 	note := c.note(claim, 9)
 	note.Acks = append(note.Acks, c.ack(claim, 2, 9))
 	c.move(1)
-	c.want(claim, note, &Noted{Term: 3, Index: 9})
+	c.want(claim, note, c.noted(0, 3, 9))
 }
 
 // The leader's disk is behind its follower's, whose acknowledgements each cover several entries.
 func TestAMarkIsOfTheLastCommittedEntryThatAFollowerHasNamed(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(3, 0, 1)
-	marker := NewMarker(c.Node(claim.Owner()).Env, claim)
+	marker := newMarker(c.Node(claim.Owner()).Env, claim, 9)
 	c.hear = func(from roster.Node, m any) { marker.Add(from, m.(*Noted)) }
 	marker.Acknowledge(c.ack(claim, 1, 9))
 	marker.Acknowledge(c.ack(claim, 2, 5))
 	for _, step := range []struct{ committed, marked uint64 }{{4, 0}, {8, 5}, {9, 9}} {
-		marker.Commit(step.committed, proof.Hash{1})
+		marker.Commit(step.committed)
 		if c.Run(time.Second); marker.Marked() != step.marked {
 			t.Fatalf("with entry %d committed, %d is marked", step.committed, marker.Marked())
 		}

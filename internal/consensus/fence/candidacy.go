@@ -83,6 +83,11 @@ func (c *Candidacy) Needed() (proof.Position, bool) {
 	return marks[proof.Quorum-1], true
 }
 
+// Count returns how many grants are of some kind.
+func (c *Candidacy) Count(such func(Grant) bool) int {
+	return count(c.grants[:], func(g *Grant) bool { return g != nil && such(*g) })
+}
+
 // Mandate returns the right to lead on five grants of one generation whose marks a log covers, or nil if it has none yet. It asks once of each grant.
 func (c *Candidacy) Mandate(covers func(Grant) bool) *Mandate {
 	seats := c.generations.Quorum(func(seat int) bool { return c.grants[seat] != nil && covers(*c.grants[seat]) })

@@ -52,7 +52,7 @@ func TestARegistryInDoubtGrantsOnlyToTheLongestOfAllLogs(t *testing.T) {
 	if len(seat.Confined()) == 0 {
 		t.Fatal("its doubt is over, with no mark")
 	}
-	if c.want(long, c.note(long, 10), &Noted{Term: 4, Index: 10}); !seat.Recovered() || len(seat.Confined()) > 0 {
+	if c.want(long, c.note(long, 10), c.noted(0, 4, 10)); !seat.Recovered() || len(seat.Confined()) > 0 {
 		t.Fatal("it has not recovered with a new mark")
 	}
 	c.wantGrant(c.claim(5, 1, 1), c.note(long, 10).Mark)
@@ -69,7 +69,7 @@ func TestARegistryInDoubtNotesNoMarkOfATermThatAReplicaHasLeft(t *testing.T) {
 	c.tell(1, 4, proof.Position{Term: 4, Index: 8})
 	c.want(deposed, c.note(deposed, 9), nil)
 	c.registries[0].EndDoubt()
-	c.want(deposed, c.note(deposed, 9), &Noted{Term: 3, Index: 9})
+	c.want(deposed, c.note(deposed, 9), c.noted(0, 3, 9))
 }
 
 func TestARegistryInDoubtGoesWithoutAReplicaOnlyIfThatIsNamedAndSilent(t *testing.T) {

@@ -53,12 +53,48 @@ func (c *committee) claim(term uint64, replica uint8, nonce uint64) Claim {
 	return SignClaim(c.Network.ID, c.Keys[roster.AggregatorName(0, int(replica))], 0, term, replica, nonce)
 }
 
+// tipAt is that of the log which the tests mark. All its entries are of one term, and have a digest of zeros.
+func tipAt(term, index uint64) (tip Tip) {
+	if index > MaxChain {
+		return Tip{Term: term, Index: index, Link: proof.Hash{1}}
+	}
+	for range index {
+		tip = tip.Next(term, proof.Hash{})
+	}
+	return tip
+}
+
+// newMarker returns a leader's, whose log is that one up to an index.
+func newMarker(env loop.Env, claim Claim, last uint64) *Marker {
+	m := NewMarker(env, claim, tipAt(claim.Term, 1))
+	for range last - 1 {
+		m.Extend(proof.Hash{})
+	}
+	return m
+}
+
 func (c *committee) note(claim Claim, index uint64) *Note {
-	return &Note{Claim: claim, Mark: SignMark(c.Network.ID, c.Keys[claim.Owner()], claim, index, proof.Hash{1}), Acks: []Ack{c.ack(claim, (claim.Replica+1)%3, index)}}
+	n := c.bareNote(claim, tipAt(claim.Term, index))
+	n.Chain.Digests = make([]byte, int(min(index, MaxChain))*digestSize)
+	return n
+}
+
+// bareNote comes with no chain.
+func (c *committee) bareNote(claim Claim, tip Tip) *Note {
+	return &Note{Claim: claim, Mark: SignMark(c.Network.ID, c.Keys[claim.Owner()], claim, tip.Index, tip.Link), Acks: []Ack{c.ackOf(claim, (claim.Replica+1)%3, tip)}}
 }
 
 func (c *committee) ack(claim Claim, replica uint8, index uint64) Ack {
-	return SignAck(c.Network.ID, c.Keys[Signer(claim.Shard, replica)], claim.Shard, replica, proof.Position{Term: claim.Term, Index: index}, proof.Hash{1})
+	return c.ackOf(claim, replica, tipAt(claim.Term, index))
+}
+
+func (c *committee) ackOf(claim Claim, replica uint8, tip Tip) Ack {
+	return SignAck(c.Network.ID, c.Keys[Signer(claim.Shard, replica)], claim.Shard, replica, tip.Position(), tip.Link)
+}
+
+// noted is a seat's answer that it has the mark of shard 0's log at a position.
+func (c *committee) noted(seat int, term, index uint64) *Noted {
+	return SignNoted(c.Network.ID, c.seat(seat).Key, 0, uint8(seat), tipAt(term, index), 0)
 }
 
 // call sends m to a seat, and returns its answer, or nil, the moment it arrives.
@@ -93,8 +129,8 @@ func TestTheRulesHoldAcrossPowerLoss(t *testing.T) {
 		func() { c.want(first, &Ask{Claim: c.claim(3, 0, 2)}, &Refused{first}) }, // the same replica, restarted
 		func() { c.want(first, &Ask{Claim: c.claim(2, 0, 1)}, &Refused{first}) },
 		func() { c.wantGrant(first, Mark{}) }, // sent again
-		func() { c.want(first, note, &Noted{Term: 3, Index: 9}) },
-		func() { c.want(first, c.note(first, 8), &Noted{Term: 3, Index: 8}) }, // overtaken
+		func() { c.want(first, note, c.noted(0, 3, 9)) },
+		func() { c.want(first, c.note(first, 8), c.noted(0, 3, 9)) }, // overtaken
 		func() { c.wantGrant(second, note.Mark) },
 		func() { c.want(first, c.note(first, 10), &Refused{second}) },
 		func() { c.wantGrant(second, note.Mark) },
@@ -110,7 +146,7 @@ func TestAMarkTeachesTheClaimThatWon(t *testing.T) {
 	c := newCommittee(t, 1)
 	loser, winner := c.claim(1, 0, 1), c.claim(1, 2, 1)
 	c.wantGrant(loser, Mark{})
-	c.want(winner, c.note(winner, 1), &Noted{Term: 1, Index: 1})
+	c.want(winner, c.note(winner, 1), c.noted(0, 1, 1))
 	c.want(loser, &Ask{Claim: loser}, &Refused{winner})
 	if term, replica := c.registries[0].Claimed(0); term != 1 || replica != 2 {
 		t.Fatalf("term %d is claimed by replica %d", term, replica)
@@ -195,6 +231,8 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 		"a seat twice":  func(t *Mandate) { t.Grants[1] = t.Grants[0] },
 		"a lower mark":  func(t *Mandate) { t.Grants[4].Mark.Index-- },
 		"another link":  func(t *Mandate) { t.Grants[4].Link[0]++ },
+		"no own mark":   func(t *Mandate) { t.Grants[4].Noted = nil },
+		"a lower own":   func(t *Mandate) { t.Grants[4].Noted = new(tipAt(1, 5)) },
 		"another claim": func(t *Mandate) { t.Claim = c.claim(2, 0, 2) },
 		"no such seat":  func(t *Mandate) { t.Grants[4].Seat = 200 },
 	} {
@@ -209,7 +247,7 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(1, 0, 1)
-	marker := NewMarker(c.Node(claim.Owner()).Env, claim)
+	marker, tip := newMarker(c.Node(claim.Owner()).Env, claim, 5001), Tip{}
 	notes := 0
 	c.hear = func(from roster.Node, m any) {
 		marker.Add(from, m.(*Noted))
@@ -220,8 +258,9 @@ func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	c.seat(0).Crash()
 	c.seat(1).Crash()
 	for index := range uint64(5000) {
-		marker.Acknowledge(c.ack(claim, 1, index+1))
-		marker.Commit(index+1, proof.Hash{1})
+		tip = tip.Next(1, proof.Hash{})
+		marker.Acknowledge(c.ackOf(claim, 1, tip))
+		marker.Commit(index + 1)
 		c.Run(200 * time.Microsecond)
 	}
 	c.Run(100 * time.Millisecond)
@@ -230,7 +269,7 @@ func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	}
 	c.seat(2).Crash()
 	marker.Acknowledge(c.ack(claim, 1, 5001))
-	marker.Commit(5001, proof.Hash{1})
+	marker.Commit(5001)
 	for range 40 {
 		marker.Tick()
 		c.Run(50 * time.Millisecond)
@@ -263,7 +302,7 @@ func TestOneSyncServesManyShards(t *testing.T) {
 
 func TestTheLargestRegistryFitsItsFile(t *testing.T) {
 	const most = math.MaxUint64
-	largest := Record{Claim: Claim{Shard: math.MaxUint16, Term: most, Replica: 255, Nonce: most}, Mark: Mark{Term: most, Index: most, Replica: 255}}
+	largest := Record{Claim: Claim{Shard: math.MaxUint16, Term: most, Replica: 255, Nonce: most}, Mark: Mark{Term: most, Index: most, Replica: 255}, Noted: Tip{Term: most, Index: most}}
 	value := encodeRecords(slices.Repeat(Export{largest}, roster.MaxShards))
 	if len(value) > recordsSize {
 		t.Fatalf("%d bytes for a file of %d", len(value), recordsSize)
@@ -289,16 +328,16 @@ func FuzzRecords(f *testing.F) {
 func TestALiarsLowAnswerIsNoFirstMark(t *testing.T) {
 	c := newCommittee(t, 1)
 	claim := c.claim(2, 0, 1)
-	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim), c.Roster.Certifiers()
-	marker.Commit(37, proof.Hash{1})
+	marker, seats := newMarker(c.Node(claim.Owner()).Env, claim, 37), c.Roster.Certifiers()
+	marker.Commit(37)
 	for _, honest := range seats[:4] {
-		marker.Add(honest, &Noted{Term: 2, Index: 37})
+		marker.Add(honest, c.noted(honest.Index, 2, 37))
 	}
-	marker.Add(seats[4], &Noted{Term: 2, Index: 3})
+	marker.Add(seats[4], c.noted(4, 2, 3))
 	if got := marker.Marked(); got != 0 {
 		t.Fatalf("index %d counts as marked in a term that began at 37", got)
 	}
-	marker.Add(seats[5], &Noted{Term: 2, Index: 37})
+	marker.Add(seats[5], c.noted(5, 2, 37))
 	if got := marker.Marked(); got != 37 {
 		t.Fatalf("five noted 37, and %d is marked", got)
 	}

@@ -32,9 +32,9 @@ func forBothQuorums(t *testing.T, test func(*testing.T, *asker)) {
 			p.Drop = to.Role == roster.Certifier && !slices.Contains(a.reaches, to.Index)
 		}
 		if leads {
-			m := NewMarker(env, claim)
+			m := newMarker(env, claim, 7)
 			m.Acknowledge(c.ack(claim, 1, 7))
-			a.ask, a.hasFive = func() { m.Commit(7, proof.Hash{1}); m.Tick() }, func() bool { return m.Marked() == 7 }
+			a.ask, a.hasFive = func() { m.Commit(7); m.Tick() }, func() bool { return m.Marked() == 7 }
 			c.hear = func(from roster.Node, n any) { m.Add(from, n.(*Noted)) }
 			t.Run("notes", func(t *testing.T) { test(t, a) })
 			continue

@@ -27,16 +27,17 @@ type hearsay struct {
 	believed      map[uint16]Record
 	rosterVersion uint64
 
-	// Of what was merged in doubt: the highest that was taken, and each peer's claim.
+	// Of what was merged in doubt: the highest that was taken, and each peer's claim and own mark.
 	relied  map[uint16]Record
 	claims  map[uint16][roster.Seats]Claim
+	briefed map[uint16][roster.Seats]Tip
 	onLapse func()
 }
 
 func newHearsay(rosterVersion uint64) hearsay {
 	return hearsay{
 		reports: map[uint16][roster.Seats]Record{}, believed: map[uint16]Record{}, rosterVersion: rosterVersion,
-		relied: map[uint16]Record{}, claims: map[uint16][roster.Seats]Claim{}, onLapse: func() {},
+		relied: map[uint16]Record{}, claims: map[uint16][roster.Seats]Claim{}, briefed: map[uint16][roster.Seats]Tip{}, onLapse: func() {},
 	}
 }
 
@@ -58,7 +59,9 @@ func (r *Registry) Merge(seat int, peer Export) (held bool) {
 			claims := r.hearsay.claims[shard]
 			claims[seat] = theirs.Claim
 			r.hearsay.claims[shard], r.hearsay.relied[shard] = claims, r.hearsay.relied[shard].raisedTo(theirs)
+			r.takeBriefing(seat, theirs)
 		}
+		r.recall(theirs.Claim.Shard)
 	}
 	r.flush()
 	return held

@@ -93,7 +93,7 @@ func TestAWipedSeatGivesNoTermASecondMandate(t *testing.T) {
 	if seat.Recovered() {
 		t.Fatal("it has recovered, and after a restart would grant the rival's claim")
 	}
-	if c.want(won, c.note(won, 1), &Noted{Term: 5, Index: 1}); !seat.Recovered() {
+	if c.want(won, c.note(won, 1), c.noted(0, 5, 1)); !seat.Recovered() {
 		t.Fatal("it has not recovered, though a mark shows who won")
 	}
 }

@@ -31,7 +31,6 @@ type Marker struct {
 	claim     Claim
 	spacing   time.Duration
 	committed uint64
-	link      proof.Hash    // of that entry
 	first     uint64        // the index of the term's first mark
 	mark      Mark          // the last one signed
 	sent      time.Duration // when it was last sent
@@ -45,19 +44,20 @@ type Marker struct {
 
 	acks []Ack // from the last mark on, by index and replica
 
-	marked   uint64
+	tally    tally
 	repeated uint64 // the last index that was sent again for five notes of different generations
 
-	noted       [roster.Seats]uint64        // the index in each seat's newest answer
-	generations Generations                 // of the same
-	vouched     [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
-	heard       [roster.Seats]time.Duration // until when each seat will agree to no restart
+	vouched [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
+	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
 }
 
-// NewMarker returns the marker of the leader that was granted claim.
-func NewMarker(env loop.Env, claim Claim) *Marker {
-	return &Marker{env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards()))}
+// NewMarker returns the marker of the leader that was granted claim, and whose term opens with this entry.
+func NewMarker(env loop.Env, claim Claim, opening Tip) *Marker {
+	return &Marker{env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards())), tally: tally{env: env, shard: claim.Shard, tips: stretch{opening}}}
 }
+
+// Extend takes the digest of the term's next entry.
+func (m *Marker) Extend(digest proof.Hash) { m.tally.extend(digest) }
 
 // spacingAmong is the time between one shard's marks in a network of so many.
 func spacingAmong(shards int) time.Duration {
@@ -103,22 +103,20 @@ func (m *Marker) acksFrom(index uint64) int {
 }
 
 // markable returns the last committed entry that a follower has acknowledged by name. A lone replica has no Acks, and needs none.
-func (m *Marker) markable() (index uint64, link proof.Hash) {
+func (m *Marker) markable() uint64 {
 	switch next := m.acksFrom(m.committed + 1); {
 	case len(m.acks) == 0:
-		return m.committed, m.link
+		return m.committed
 	case next > 0:
-		return m.acks[next-1].Index, m.acks[next-1].Link
+		return m.acks[next-1].Index
 	}
-	return m.mark.Index, m.mark.Link
+	return m.mark.Index
 }
 
 // Commit asks for a mark at index, which is of the leader's own term and synced on a majority.
-func (m *Marker) Commit(index uint64, link proof.Hash) {
-	if index > m.committed {
-		m.committed, m.link = index, link
-	}
-	if index, link = m.markable(); m.stopped || m.scheduled || index == m.mark.Index {
+func (m *Marker) Commit(index uint64) {
+	m.committed = max(m.committed, index)
+	if index = m.markable(); m.stopped || m.scheduled || index == m.mark.Index {
 		return
 	}
 	now := m.env.Elapsed()
@@ -126,12 +124,12 @@ func (m *Marker) Commit(index uint64, link proof.Hash) {
 		m.scheduled = true
 		m.env.After(wait, func() {
 			m.scheduled = false
-			m.Commit(m.committed, m.link)
+			m.Commit(m.committed)
 		})
 		return
 	}
 	m.booked = max(m.booked, now) + m.spacing
-	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, index, link)
+	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, index, m.tally.link(index))
 	m.first, m.acks = cmp.Or(m.first, index), m.acks[m.acksFrom(index):]
 	m.send()
 }
@@ -152,14 +150,28 @@ func (m *Marker) Tick() {
 func (m *Marker) send() {
 	m.sent = m.env.Elapsed()
 	acks := slices.Clone(m.acks[:m.acksFrom(m.mark.Index+1)])
-	note := &Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent}
+	note := Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent}
 	if m.dues != nil {
 		m.sentDues = m.dues(m.mark.Index)
 		note.Dues, note.KnowsDues = m.sentDues, true
 	} else {
 		m.blindAt = m.sent
 	}
-	loop.Broadcast(m.env, m.env.Roster().Certifiers(), note)
+	for _, seat := range m.env.Roster().Certifiers() {
+		m.env.Send(seat.Name, m.chained(note, seat.Index))
+	}
+}
+
+// chained returns a Note with what leads to its mark from a seat's last. One that is far behind, or has
+// been silent and may have lost its data, gets all the digests that are kept, and the Proof to skip to those.
+func (m *Marker) chained(note Note, seat int) *Note {
+	t := &m.tally
+	if noted := t.notes[seat].Index; noted >= t.first() && m.sent < m.vouched[seat]-WitnessWindow+2*renewAfter {
+		note.Chain = t.chain(noted, m.mark.Index)
+	} else {
+		note.Chain, note.Proof = t.chain(t.first(), m.mark.Index), t.widened()
+	}
+	return &note
 }
 
 // Add counts a certifier's answer. An index before the first mark is a lie, and
@@ -168,31 +180,20 @@ func (m *Marker) Add(from roster.Node, n *Noted) {
 	if n.Term != m.claim.Term || n.Index < m.first || n.Index > m.mark.Index || n.Sent > m.sent {
 		return
 	}
-	if seat := from.Index; cmp.Or(cmp.Compare(n.Generation, m.generations[seat]), cmp.Compare(n.Index, m.noted[seat])) > 0 {
-		m.noted[seat], m.generations[seat] = n.Index, n.Generation
-		m.count()
-	}
 	m.vouched[from.Index] = max(m.vouched[from.Index], n.Sent+WitnessWindow)
 	m.AddHeard(from, &Heard{Term: n.Term, Sent: n.Sent})
-}
-
-// count raises the marked index to the highest that five notes of one generation reach. If five
-// differ in that, new ones will do, so it asks for those at once. A liar can cause that only once for each mark.
-func (m *Marker) count() {
-	reached := fifthHighest(m.noted)
-	for _, index := range m.noted {
-		if m.marked < index && index <= reached && m.generations.Quorum(func(seat int) bool { return m.noted[seat] >= index }) != nil {
-			m.marked = index
-		}
-	}
-	if m.marked < reached && m.repeated < m.mark.Index {
+	// If five differ in their generation, new ones will do, so it asks for those at once. A liar can cause that only once for each mark.
+	if m.tally.take(from.Index, n) && m.Marked() < m.tally.reached() && m.repeated < m.mark.Index {
 		m.repeated = m.mark.Index
 		m.send()
 	}
 }
 
 // Marked is the highest index that five certifiers have noted in this term, or zero.
-func (m *Marker) Marked() uint64 { return m.marked }
+func (m *Marker) Marked() uint64 { return m.tally.marked }
+
+// Proof shows that, or is nil.
+func (m *Marker) Proof() *Proof { return m.tally.widened() }
 
 // Witnessed reports whether five certifiers noted a mark sent within WitnessWindow.
 func (m *Marker) Witnessed() bool { return m.env.Elapsed() < fifthHighest(m.vouched) }

@@ -29,15 +29,19 @@ type Note struct {
 	// KnowsDues is false until a new leader has read its log.
 	KnowsDues bool
 	Dues      Dues
+	Chain     Chain  // that leads to the mark from the seat's last
+	Proof     *Proof // of a tip in that chain, for a seat whose last may be before it
 }
 
-// Noted answers a Note, and echoes its mark's position and its time.
+// Noted answers a Note, and echoes its time. It names the seat's last mark of that term, which is the Note's or a later one.
 type Noted struct {
 	_          struct{} `cbor:",toarray"`
 	Term       uint64
 	Index      uint64
 	Sent       time.Duration
 	Generation uint64
+	Signature  Signature     // see SeatNote
+	Warrant    *wire.Warrant // the same
 }
 
 // Heard answers a Note that a certifier may not note yet. It says only that the
@@ -84,6 +88,7 @@ func init() {
 	wire.Register[Granted]()
 	wire.Register[Note]()
 	wire.Register[Noted]()
+	wire.Register[Proof]()
 	wire.Register[Heard]()
 	wire.Register[Refused]()
 	wire.Register[Ping]()

@@ -6,16 +6,15 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
-	"keelstone.example/keelstone/proof"
 )
 
 func TestAVotersMarksDoNotGrowWithTheShards(t *testing.T) {
 	for shards, want := range map[int]int{1: 200, 12: 200, 48: 52} {
 		w, marks := simloop.New(1, simloop.Options{Shards: shards}), 0
 		w.AddStub(roster.CertifierName(0), func(roster.Node, any) { marks++ })
-		m := NewMarker(w.AddStub(roster.AggregatorName(0, 0), nil).Env, Claim{Term: 1})
+		m := newMarker(w.AddStub(roster.AggregatorName(0, 0), nil).Env, Claim{Term: 1}, 1000)
 		for index := range uint64(1000) {
-			m.Commit(index+1, proof.Hash{1})
+			m.Commit(index + 1)
 			w.Run(time.Millisecond)
 		}
 		if marks < want || marks > want+markBurst {

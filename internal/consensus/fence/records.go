@@ -15,7 +15,7 @@ const (
 	recordsFile     = "fence"
 	recordsVersion  = 2
 	unlinkedVersion = 1 // its marks have no link
-	maxRecordSize   = 218
+	maxRecordSize   = 273
 	recordsSize     = 4 + roster.MaxShards*maxRecordSize
 )
 
@@ -79,7 +79,8 @@ func unpackRecords(value []byte) (records Export, err error) {
 	}
 	err = wire.Unpack(unlinkedVersion, value, &unlinked)
 	for _, r := range unlinked {
-		records = append(records, Record{Claim: r.Claim, Mark: Mark{Term: r.Mark.Term, Index: r.Mark.Index, Replica: r.Mark.Replica, Signature: r.Mark.Signature}})
+		mark := Mark{Term: r.Mark.Term, Index: r.Mark.Index, Replica: r.Mark.Replica, Signature: r.Mark.Signature}
+		records = append(records, Record{Claim: r.Claim, Mark: mark, Noted: mark.Tip()})
 	}
 	return records, err
 }

@@ -21,6 +21,7 @@ type Record struct {
 	_     struct{} `cbor:",toarray"`
 	Claim Claim    // the highest
 	Mark  Mark     // the highest
+	Noted Tip      // the last that this seat has noted itself: see chain.go
 }
 
 // Export is a registry's records, in order of shard.
@@ -50,6 +51,7 @@ type Registry struct {
 
 	suspension suspensions
 	unverified unverified
+	signed     map[uint16]signedTip
 
 	activeAt  time.Duration
 	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
@@ -77,7 +79,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
 	r := &Registry{env: env, cell: cell, records: records, stored: slices.Clone(records), heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
-	r.holders, r.maySign = map[uint16]*holder{}, func() bool { return true }
+	r.holders, r.signed, r.maySign = map[uint16]*holder{}, map[uint16]signedTip{}, func() bool { return true }
 	r.hearsay = newHearsay(env.Roster().Version)
 	r.dropVoidClaims()
 	if err := r.loadSuspension(); err != nil {
@@ -189,11 +191,11 @@ func (r *Registry) grant(c Claim) any {
 	if !r.mayGrant(c) {
 		return nil
 	}
-	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
+	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark, Noted: r.record(c.Shard).Noted})
 	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
 	generation := r.env.Entry().Generation()
-	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position(), Link: rec.Mark.Link} // see sendGrant
+	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position(), Link: rec.Mark.Link, Noted: r.ownTip(c.Shard)} // see sendGrant
 	return &Granted{Claim: c, Grant: g, Mark: rec.Mark, Generation: generation}
 }
 
@@ -205,7 +207,7 @@ func (r *Registry) note(n *Note, verified bool) any {
 		return nil
 	case n.Mark.Term < rec.Claim.Term:
 		return &Refused{rec.Claim}
-	case n.Mark != r.record(n.Claim.Shard).Mark && !verified:
+	case !verified && (n.Mark != r.record(n.Claim.Shard).Mark || n.Mark.Tip() != rec.Noted):
 		r.queue(n)
 		return nil
 	}
@@ -217,16 +219,22 @@ func (r *Registry) note(n *Note, verified bool) any {
 	if suspended {
 		return nil
 	}
-	if !r.mayNote(n.Claim) {
+	overtaken := byTip(n.Mark.Tip(), rec.Noted) <= 0 && !r.forgot(n.Claim.Shard)
+	if !r.mayNote(n.Claim) || !overtaken && !r.follows(n) {
 		return nil
 	}
 	r.noteDues(n)
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
-	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
+	noted := Record{Claim: n.Claim, Mark: n.Mark, Noted: n.Mark.Tip()}.raisedTo(r.record(n.Claim.Shard))
+	if overtaken {
+		noted.Noted = rec.Noted
+	}
+	r.put(noted)
+	delete(r.hearsay.briefed, n.Claim.Shard)
 	if r.doubts(n.Claim.Shard) {
 		r.doubt.noted[n.Claim.Shard] = r.record(n.Claim.Shard)
 	}
-	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent, Generation: r.env.Entry().Generation()}
+	return r.answerNote(n)
 }
 
 func (e Export) find(shard uint16) (int, bool) {

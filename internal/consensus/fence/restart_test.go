@@ -20,7 +20,7 @@ func TestARestartIsHonouredOnlyAfterSilenceAndForItsOwnTerm(t *testing.T) {
 		}
 	}
 	c.Run(silence)
-	c.want(claim, c.note(claim, 1), &Noted{Term: 3, Index: 1})
+	c.want(claim, c.note(claim, 1), c.noted(0, 3, 1))
 	wait(silence-time.Second, false)
 	wait(time.Second, true)
 	c.seat(0).Restart() // it cannot know what it missed

@@ -10,6 +10,8 @@
 //   - notes no mark of a term below one it has granted;
 //   - notes no mark without a follower's Ack, if the shard has followers, so
 //     that one lying replica cannot mark an entry that nobody holds;
+//   - notes no rival of its last mark in a term, and signs its answer, so that a follower need not
+//     take its leader's word that an entry is marked: see chain.go and Proof;
 //   - syncs before it answers.
 //
 // So a term has one leader, and that leader holds every marked entry, whatever
@@ -39,11 +41,12 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Domain tags of the four signed statements. Each ends in its format version.
+// Domain tags of the five signed statements. Each ends in its format version.
 const (
 	claimTag = "keelstone/claim/1"
 	markTag  = "keelstone/mark/2"
 	ackTag   = "keelstone/ack/2"
+	notedTag = "keelstone/noted/1"
 	grantTag = "keelstone/grant/3"
 
 	unlinkedMarkTag = "keelstone/mark/1"
@@ -120,6 +123,9 @@ func SignMark(network proof.Hash, key ed25519.PrivateKey, claim Claim, index uin
 // Position is the last position that the mark covers.
 func (m Mark) Position() proof.Position { return proof.Position{Term: m.Term, Index: m.Index} }
 
+// Tip is the entry that the mark names.
+func (m Mark) Tip() Tip { return Tip{Term: m.Term, Index: m.Index, Link: m.Link} }
+
 // Verify checks that the mark is zero or was signed by a replica of the shard.
 func (m Mark) Verify(network proof.Hash, r *roster.Roster, shard uint16) error {
 	if m == (Mark{}) {
@@ -149,12 +155,13 @@ type Grant struct {
 	Seat      uint8
 	Mark      proof.Position
 	Link      proof.Hash // of that mark
+	Noted     *Tip       // the last mark that it has noted itself, if it knows: see chain.go
 	Signature Signature
 }
 
 // SignGrant returns the grant of the seat that holds key and mark, in a generation.
-func SignGrant(network proof.Hash, key ed25519.PrivateKey, c Claim, generation uint64, seat uint8, mark Mark) Grant {
-	g := Grant{Seat: seat, Mark: mark.Position(), Link: mark.Link}
+func SignGrant(network proof.Hash, key ed25519.PrivateKey, c Claim, generation uint64, seat uint8, mark Mark, noted *Tip) Grant {
+	g := Grant{Seat: seat, Mark: mark.Position(), Link: mark.Link, Noted: noted}
 	g.Signature = sign(key, g.message(network, c, generation))
 	return g
 }
@@ -163,7 +170,11 @@ func (g Grant) message(network proof.Hash, c Claim, generation uint64) []byte {
 	b := append(c.message(grantTag, network), g.Seat)
 	b = binary.BigEndian.AppendUint64(b, g.Mark.Term)
 	b = append(binary.BigEndian.AppendUint64(b, g.Mark.Index), g.Link[:]...)
-	return binary.BigEndian.AppendUint64(b, generation)
+	b = binary.BigEndian.AppendUint64(b, generation)
+	if t := g.Noted; t != nil {
+		b = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, t.Term), t.Index), t.Link[:]...)
+	}
+	return b
 }
 
 func (g Grant) valid(network proof.Hash, r *roster.Roster, c Claim, generation uint64) bool {

@@ -7,7 +7,7 @@ import (
 
 func TestASuspendedShardGetsNoMarkNotedUntilTheNextRoster(t *testing.T) {
 	c := newCommittee(t, 2)
-	claim, noted := c.claim(3, 0, 1), &Noted{Term: 3, Index: 1}
+	claim, noted := c.claim(3, 0, 1), c.noted(0, 3, 1)
 	ask := func(version uint64, shard uint16, want bool) {
 		t.Helper()
 		c.registries[0].Suspend(Suspension{Roster: version, Shards: []uint16{shard}})

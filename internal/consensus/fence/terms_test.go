@@ -29,6 +29,7 @@ func TestTwoPeersCannotPassOffAFormerKey(t *testing.T) {
 				c := newCommittee(t, 1)
 				last, forged := c.signedRecord(3, 0, 7), c.signedRecord(forgedTerm, 0, 1<<60)
 				c.call(last.Claim.Owner(), 0, c.note(last.Claim, last.Mark.Index))
+				last.Noted = last.Mark.Tip()
 				if !rosterIsLate {
 					c.move(0)
 				}

@@ -62,6 +62,7 @@ type campaign struct {
 	ping      uint64           // the nonce of its pings, if it takes over
 	answered  uint8            // a bit for each peer or seat that is for it
 	candidacy *fence.Candidacy // from the second stage
+	claimedAt time.Duration    // when that began
 	contested bool             // a certifier has granted the term to a rival
 	mandate   *fence.Mandate   // from the third
 	request   *Signal          // for votes
@@ -199,6 +200,7 @@ func (l *Log) giveUp(c *campaign) {
 		if need, ok := c.candidacy.Needed(); ok && need.Compare(l.wal.Last()) > 0 {
 			l.fellShort(need)
 		}
+		l.giveWayToRival(c.candidacy)
 	}
 	if c.contested && c.mandate == nil {
 		l.backOff()
@@ -227,7 +229,7 @@ func (l *Log) support(who, enough int) {
 	}
 	term := l.takenTerm() + 1
 	claim := fence.SignClaim(l.env.Network.ID, l.env.Key, l.config.Shard, term, uint8(l.self), l.nonce)
-	c.candidacy, c.deadline = fence.NewCandidacy(l.env, claim), l.env.Elapsed()+claimTime
+	c.candidacy, c.claimedAt, c.deadline = fence.NewCandidacy(l.env, claim), l.env.Elapsed(), l.env.Elapsed()+claimTime
 	l.election.rivals.rumoured = 0
 	if e := &l.election; l.env.Elapsed() < e.doubtUntil { // even a claim that fails deposes that leader
 		e.doubtUntil = l.env.Elapsed() + restTime
@@ -259,7 +261,8 @@ func (l *Log) tryMandate(c *campaign) {
 		l.campaignAfter(l.jittered(asideTime))
 		return
 	}
-	mandate := l.mandateFrom(c.candidacy)
+	// A follower that is behind cannot tell a mark that this log has passed from one that it forges. So grants without one get a moment to come.
+	mandate := l.mandateFrom(c.candidacy, l.env.Elapsed() >= c.claimedAt+graceTime)
 	if mandate == nil {
 		if need, five := c.candidacy.Needed(); five && need.Compare(l.wal.Last()) > 0 {
 			c.deadline = min(c.deadline, l.env.Elapsed()+graceTime)

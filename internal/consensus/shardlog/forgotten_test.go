@@ -42,7 +42,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower(t *testing.T) {
 						return
 					}
 					if p.Drop = !slices.Contains(noting, to); to == 1 || to == 2 {
-						lie := &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent, Generation: s.View().Entry().Generation()}
+						lie := shardtest.Assent(s.Network.ID, p.To.Key, to, m, s.View().Entry().Generation())
 						s.After(time.Millisecond, func() { s.certifiers[to].Env.Send(leader.Name, lie) })
 					}
 				}

@@ -33,6 +33,7 @@ func (l *Log) ProposeAided(data, aid []byte) (proof.Position, bool) {
 		return proof.Position{}, false
 	}
 	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data), Vouched: true}.LinkedTo(l.wal.Link(p.Index - 1))
+	l.leading.marker.Extend(l.incoming.Digest)
 	l.leading.proposed = append(l.leading.proposed, proposal{p.Index, l.env.Elapsed(), aid})
 	l.drain()
 	l.startJobs()
@@ -72,22 +73,10 @@ func (l *Log) NoteCertified(cut proof.Position) {
 	l.certifiedTerm = max(l.certifiedTerm, cut.Term)
 	if l.wal.Contains(cut) {
 		l.certifiedIndex = max(l.certifiedIndex, cut.Index)
-	}
-	l.markHeld(cut)
-}
-
-// NoteMarked takes the leader's word that a position is marked. It does nothing
-// unless the log holds that position, and enough of the marks in that leader's grants.
-func (l *Log) NoteMarked(p proof.Position) {
-	if l.leader != nobody && l.trusts(l.leader) {
-		l.markHeld(p)
-	}
-}
-
-func (l *Log) markHeld(p proof.Position) {
-	if p.Index > l.Marked().Index && l.wal.Contains(p) {
-		l.mark(p.Index)
-		l.settleLater()
+		if cut.Index > l.Marked().Index {
+			l.mark(cut.Index)
+			l.settleLater()
+		}
 	}
 }
 

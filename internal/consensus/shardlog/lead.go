@@ -23,6 +23,7 @@ type leadState struct {
 	marker    *fence.Marker
 	followers [roster.MaxReplicas]outbox // by replica number
 	proposed  []proposal                 // not yet marked
+	tracing   [roster.MaxReplicas]bool   // see onTraceRequest
 	ticks     int
 	checking  bool // see checkUnmarked
 
@@ -48,7 +49,7 @@ func (l *Log) startLeading() {
 	l.leading = &leadState{
 		mandate:   l.election.campaign.mandate,
 		candidacy: l.election.campaign.candidacy,
-		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
+		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim, l.wal.Tip(l.wal.Last().Index)),
 
 		confirmations: confirmations{env: l.env},
 	}
@@ -98,7 +99,7 @@ func (l *Log) tickLeader() {
 	s.ticks++
 	l.reviewConfirmations()
 	if s.ticks%heartbeatTicks == 0 {
-		l.announceMark()
+		l.probeFollowers()
 	}
 	l.heedRumour()
 	if l.leading != s {
@@ -111,7 +112,7 @@ func (l *Log) tickLeader() {
 // that is overdue holds the marks still, or they could pass its successor's log.
 func (l *Log) requestMark() {
 	if p, _ := l.wal.At(l.commit); p.Term == l.Claim().Term && !l.leading.checking && !l.yieldOverdue() {
-		l.leading.marker.Commit(l.commit, l.wal.Link(l.commit))
+		l.leading.marker.Commit(l.commit)
 	}
 }
 
@@ -139,7 +140,9 @@ func (l *Log) onNoted(from roster.Node, m *fence.Noted) {
 	for ; len(s.proposed) > 0 && s.proposed[0].index <= marked; s.proposed = s.proposed[1:] {
 		markSeconds.Observe((l.env.Elapsed() - s.proposed[0].at).Seconds())
 	}
-	l.announceMark()
+	for _, peer := range l.peers() {
+		l.sendProof(peer)
+	}
 	l.continueYield()
 }
 
@@ -156,7 +159,10 @@ func (l *Log) progress(peer int) (progress tracker.Progress) {
 func (l *Log) heardFollower(peer int, s *Signal) bool {
 	l.extendCopying(peer)
 	switch {
-	case s.Type == pb.MsgHeartbeatResp: // it says nothing of the follower's log
+	case s.Type == pb.MsgHeartbeatResp: // it tells Raft nothing of the follower's log
+		if s.Mark < l.Marked().Index {
+			l.sendProof(peer)
+		}
 		counts := l.leading.confirmations.takeEcho(peer, s.Hint)
 		if counts {
 			l.reviewConfirmations()

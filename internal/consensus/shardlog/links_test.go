@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,20 +96,20 @@ func TestALeaderCannotForgeWhatAnEarlierTermMarked(t *testing.T) {
 			f.forge(f.term, marked.Index+1)
 		},
 		"with two grants made up": func(f *forger, _ *replica, marked Entry) {
-			f.mandate.Grants[0].Mark, f.mandate.Grants[1].Mark = proof.Position{}, proof.Position{}
+			f.mandate.Grants[0].Noted, f.mandate.Grants[1].Noted = new(fence.Tip), new(fence.Tip)
 			f.forge(f.term, marked.Index+1)
 		},
 		"a term in between":     func(f *forger, _ *replica, marked Entry) { f.forge(marked.Term+1, marked.Index+1) },
 		"its own term too soon": func(f *forger, _ *replica, marked Entry) { f.forge(f.term, marked.Index+1) },
 		"short of the mark, and called marked in every way": func(f *forger, _ *replica, marked Entry) {
 			f.forge(marked.Term, marked.Index-1)
-			f.victim.log.NoteMarked(f.last.Position)
+			f.victim.log.Handle(f.self, &fence.Proof{Term: f.term, Notes: slices.Repeat([]fence.SeatNote{{Index: f.last.Index}}, proof.Quorum)})
 			f.victim.log.Handle(f.self, &Signal{Type: pb.MsgSnap, Term: f.term, LogTerm: f.last.Term, Index: f.last.Index})
 		},
 		"past the mark, on the way to a later one that one seat has": func(f *forger, _ *replica, marked Entry) {
 			key, network := f.Node(f.self.Name).Key, f.Network.ID
 			claim := f.mandate.Claim
-			f.plant(f.certifiers[2], fence.Record{Claim: claim, Mark: fence.SignMark(network, key, claim, 1000, proof.Hash{})})
+			f.plantNoted(f.certifiers[2], fence.Record{Claim: claim, Mark: fence.SignMark(network, key, claim, 1000, proof.Hash{1})})
 			f.claim(f.term+1, func(g fence.Grant) bool { return g.Seat >= 2 })
 			if f.forge(claim.Term, marked.Index-1); f.victim.log.wal.Last().Term != claim.Term {
 				f.t.Fatal("the follower takes nothing on the way to that mark")
@@ -151,13 +152,17 @@ func TestALeaderCannotForgeWhatAnEarlierTermMarked(t *testing.T) {
 // replacedMark gives some seats the mark of an entry that every log has replaced with a later term's, which is not marked.
 // That takes a follower that has gone back to an old disk. The other seats are down.
 func replacedMark(t *testing.T, seats int) *shard {
+	return spreadReplacedMark(t, seats, proof.Hash{1}, (*shard).plantNoted)
+}
+
+func spreadReplacedMark(t *testing.T, seats int, link proof.Hash, plant func(*shard, *simloop.Node, fence.Record)) *shard {
 	s, a, _, _ := settled(t)
 	claim, index := a.log.Claim(), a.log.wal.Last().Index+1
 	s.Hook = dropNotes
 	s.restartAll()
 	s.Run(2 * time.Second)
 	for _, n := range s.certifiers[:seats] {
-		s.plant(n, fence.Record{Claim: claim, Mark: fence.SignMark(s.Network.ID, a.Key, claim, index, proof.Hash{})})
+		plant(s, n, fence.Record{Claim: claim, Mark: fence.SignMark(s.Network.ID, a.Key, claim, index, link)})
 	}
 	s.certifiers[5].Kill()
 	s.certifiers[6].Kill()
@@ -178,7 +183,7 @@ func TestAMarkThatTwoSeatsNotedAndEveryLogReplacedStopsNoElection(t *testing.T) 
 	s.converge()
 }
 
-// Every seat has the mark, and only the replica that was away has its entry. The others have a later term's,
+// Every seat has noted the mark, and only the replica that was away has its entry. The others have a later term's,
 // which is not marked, and which they cannot vouch for, as if an earlier release had stored it.
 func TestTheHolderOfAMarkIsElectedOverLogsThatHavePassedIt(t *testing.T) {
 	s, a, b, c := settled(t)
@@ -202,9 +207,7 @@ func TestTheHolderOfAMarkIsElectedOverLogsThatHavePassedIt(t *testing.T) {
 	c.Kill()
 	record := fence.Record{Claim: claim, Mark: fence.SignMark(s.Network.ID, a.Key, claim, e.Index, link)}
 	for _, n := range s.certifiers {
-		for peer := range 3 {
-			n.Handler.(certifier).Merge(peer, fence.Export{record})
-		}
+		s.plantNoted(n, record)
 	}
 	s.Run(100 * time.Millisecond)
 	s.Hook = nil
@@ -215,7 +218,7 @@ func TestTheHolderOfAMarkIsElectedOverLogsThatHavePassedIt(t *testing.T) {
 	}
 }
 
-// The other seats take the mark from those two if they restart.
+// Seats that lose their data can take the mark for their own, if a liar shows it beside those two.
 func TestAMarkThatEveryLogReplacedStopsNoElectionThoughEverySeatHasIt(t *testing.T) {
 	s := replacedMark(t, proof.Quorum)
 	s.commit(1)

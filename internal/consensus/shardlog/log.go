@@ -6,9 +6,9 @@
 //     the host can read.
 //   - A replica enters a term as a candidate only with five grants, and peers
 //     vote for it, or follow it, only on seeing them.
-//   - Outside a leader, Raft's commit index is never above the mark. Heartbeats
-//     carry none, appends carry the mark, and a leader that steps down is given
-//     a new Raft node.
+//   - Outside a leader, Raft's commit index is never above the mark. A follower
+//     takes that only from the seats' own notes or a certified round, and a leader
+//     that steps down is given a new Raft node.
 //   - A peer's entry is stored only once the host has vetted it, and only if it agrees with the marks in its leader's grants.
 //   - An entry is acknowledged only once it is synced, and its data is passed
 //     on only if it matches the checksum that its leader gave it.
@@ -20,7 +20,8 @@
 //
 //	the host's side  host.go (calls in), tell.go (calls out), confirm.go
 //	election         elect.go, terms.go, mandates.go, members.go
-//	replication      lead.go, outbox.go, follow.go, vet.go, links.go, acks.go
+//	replication      lead.go, outbox.go, follow.go, vet.go, acks.go
+//	leaders that lie links.go, proofs.go, trace.go
 //	learners         learn.go (their side), pulls.go (a replica's)
 //	disk and repair  disk.go, repair.go, unmarked.go
 //	driving Raft     raft.go, storage.go
@@ -142,6 +143,7 @@ type Log struct {
 
 	election election
 	mandates mandates
+	proofs   []*fence.Proof // that the log has yet to reach, oldest first
 	disk     diskState
 	repair   repairState
 	told     told
@@ -217,7 +219,7 @@ func (l *Log) Handle(from roster.Node, m any) bool {
 	ownShard := from.Role == roster.Aggregator && from.Shard == l.config.Shard
 	peer := ownShard && from.Index != l.self && from.Index < len(l.names)
 	switch m := m.(type) {
-	case *Signal, *Append, *Fetch, *Fetched:
+	case *Signal, *Append, *Fetch, *Fetched, *fence.Proof, *TraceRequest, *Trace:
 		if peer && !l.closed && !l.vetting.banned(from.Index) && !l.shutOut(from.Index, m) {
 			l.fromPeer(from.Index, m)
 		}
@@ -250,6 +252,12 @@ func (l *Log) fromPeer(peer int, m any) {
 		if l.mandated(peer, m.Term) {
 			l.vetAppend(peer, m)
 		}
+	case *fence.Proof:
+		l.onProof(peer, m)
+	case *TraceRequest:
+		l.onTraceRequest(peer, m)
+	case *Trace:
+		l.onTrace(peer, m)
 	case *Fetch:
 		l.onFetch(peer, m)
 	case *Fetched:

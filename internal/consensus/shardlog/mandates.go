@@ -2,6 +2,7 @@ package shardlog
 
 import (
 	"bytes"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -37,9 +38,16 @@ func (l *Log) rosterWithCommittee() *roster.Roster {
 	if l.config.Committee == nil {
 		return l.env.Roster()
 	}
-	nodes, committee := l.env.Roster().Next(), l.config.Committee()
+	nodes, committee := l.env.Roster(), l.config.Committee()
+	unlisted := func(n roster.Node) bool {
+		return n.Role == roster.Certifier && !bytes.Equal(n.Key, committee[n.Index][:])
+	}
+	if !slices.ContainsFunc(nodes.Certifiers(), unlisted) {
+		return nodes
+	}
+	nodes = nodes.Next()
 	for i := range nodes.Nodes {
-		if n := &nodes.Nodes[i]; n.Role == roster.Certifier && !bytes.Equal(n.Key, committee[n.Index][:]) {
+		if n := &nodes.Nodes[i]; unlisted(*n) {
 			n.FormerKeys = append(n.FormerKeys, committee[n.Index][:])
 		}
 	}

@@ -20,18 +20,18 @@ type Signal struct {
 	Hint    uint64
 	Reject  bool
 
-	Mark    uint64           // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
+	Mark    uint64           // in a heartbeat or its answer: the sender's, which shows a follower's lag and marks nothing
 	Mandate *fence.Mandate   // in a request for votes, and in a heartbeat
 	Ack     *fence.Signature // in an acknowledgement of an entry of the leader's term: see fence.Ack
 }
 
-// Append carries the leader's mark and at most one entry, so that the entry's
+// Append carries at most one entry, so that the entry's
 // data is never copied into a larger message.
 type Append struct {
 	Term      uint64     `cbor:"1,keyasint"`
 	AfterTerm uint64     `cbor:"2,keyasint"` // the position that the follower must hold
 	After     uint64     `cbor:"3,keyasint"`
-	Mark      uint64     `cbor:"4,keyasint"`
+	Mark      uint64     `cbor:"4,keyasint"` // as in a heartbeat
 	EntryTerm uint64     `cbor:"5,keyasint"` // zero if there is no entry
 	Sum       uint32     `cbor:"6,keyasint"`
 	Aid       []byte     `cbor:"7,keyasint,omitempty"` // see ProposeAided
@@ -59,6 +59,8 @@ func init() {
 	wire.Register[Append]()
 	wire.Register[Fetch]()
 	wire.Register[Fetched]()
+	wire.Register[TraceRequest]()
+	wire.Register[Trace]()
 }
 
 // Raft numbers its members from one.
@@ -84,7 +86,7 @@ func (s *Signal) message(from, to int) *pb.Message {
 func (a *Append) message(from, to int) *pb.Message {
 	m := &pb.Message{
 		Type: pb.MsgApp.Enum(), From: new(raftID(from)), To: new(raftID(to)), Term: new(a.Term),
-		LogTerm: new(a.AfterTerm), Index: new(a.After), Commit: new(a.Mark),
+		LogTerm: new(a.AfterTerm), Index: new(a.After),
 	}
 	if a.EntryTerm != 0 {
 		m.Entries = []*pb.Entry{{Term: new(a.EntryTerm), Index: new(a.After + 1)}}

@@ -42,7 +42,7 @@ func TestAnAcceptedEntryOutlastsAWipedSeatAndItsLeadersMove(t *testing.T) {
 						return
 					}
 					if p.Drop = !slices.Contains([]int{0, 3, 4}, to); to == 1 || to == 2 {
-						lie := &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent}
+						lie := shardtest.Assent(s.Network.ID, p.To.Key, to, m, 0)
 						s.After(time.Millisecond, func() { s.certifiers[to].Env.Send(leader.Name, lie) })
 					}
 				}

@@ -24,7 +24,7 @@ type outbox struct {
 type run struct{ after, upTo uint64 }
 
 // queueAppend takes an append from Raft. An empty one to a follower that is
-// keeping up would only carry Raft's commit index: announceMark does that job.
+// keeping up would only carry Raft's commit index, which no follower takes.
 func (l *Log) queueAppend(m *pb.Message) {
 	peer := replicaOf(m.GetTo())
 	box := &l.leading.followers[peer]
@@ -35,9 +35,8 @@ func (l *Log) queueAppend(m *pb.Message) {
 	}
 }
 
-// announceMark sends the mark in an empty append. Unlike a heartbeat, that
-// commits only a log that matches, and draws a rejection from one that does not.
-func (l *Log) announceMark() {
+// probeFollowers sends an empty append. Unlike a heartbeat, that draws a rejection from a log that does not match.
+func (l *Log) probeFollowers() {
 	for _, peer := range l.peers() {
 		if p := l.progress(peer); p.State == tracker.StateReplicate && len(l.leading.followers[peer].runs) == 0 {
 			l.sendAppend(peer, p.Next-1, wal.Entry{})

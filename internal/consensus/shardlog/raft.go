@@ -149,7 +149,7 @@ func (l *Log) signal(m *pb.Message) {
 	case pb.MsgHeartbeat:
 		s.Mark, s.Hint, s.Mandate = l.Marked().Index, l.leading.confirmations.serial, l.leading.mandate
 	case pb.MsgHeartbeatResp:
-		s.Hint = l.echo
+		s.Hint, s.Mark = l.echo, l.Marked().Index
 	case pb.MsgAppResp:
 		s.Ack = l.signAck(s)
 	case pb.MsgVote:
@@ -215,12 +215,11 @@ func (l *Log) onAppend(peer int, a *Append) {
 		return
 	}
 	m := a.message(peer, l.self)
-	if !l.trusts(peer) {
-		m.Commit = nil
-	}
+	m.Commit = new(l.Marked().Index)
 	e.Vouched = l.vouchesFor(peer, e)
 	l.incoming = e
 	l.fromLeader(m, a.Mark)
+	l.markProved()
 }
 
 // canStore reports whether Raft may be offered e. One that contradicts the
@@ -232,16 +231,17 @@ func (l *Log) canStore(e wal.Entry) bool {
 	return l.wal.Backlog() < maxBacklog
 }
 
-// onSnapshot hears that the leader's log starts after s. Raft is told only if
-// this log reaches that far, so it never restores anything itself.
+// onSnapshot hears that the leader's log starts after s. Raft would take that for marked, so it
+// is told only if it is. A log that merely holds it answers as it would an empty append there.
 func (l *Log) onSnapshot(peer int, s *Signal, m *pb.Message) {
-	if base := s.position(); base.Index <= l.wal.Base().Index || l.wal.Contains(base) {
-		if base.Index <= l.Marked().Index || l.trusts(peer) { // Raft takes it for marked
-			m.Snapshot = l.storage().snapshotAt(base)
-			l.deliver(m)
-		}
-	} else {
+	switch base := s.position(); {
+	case base.Index > l.wal.Base().Index && !l.wal.Contains(base):
 		l.wal.GiveUpHidden()
 		l.behind(base)
+	case base.Index <= l.Marked().Index:
+		m.Snapshot = l.storage().snapshotAt(base)
+		l.deliver(m)
+	default:
+		l.deliver((&Append{Term: s.Term, AfterTerm: base.Term, After: base.Index}).message(peer, l.self))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/test/quick"
 )
@@ -245,7 +246,8 @@ func bootLiar(env loop.Env) (loop.Handler, error) {
 				honest.Handle(from, m)
 			}
 		case *fence.Note:
-			env.Send(from.Name, &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent})
+			self, _ := env.Roster().Node(env.Name)
+			env.Send(from.Name, shardtest.Assent(env.Network.ID, env.Key, self.Index, m, 0))
 		case *fence.Ping:
 			env.Send(from.Name, &fence.Pong{Nonce: m.Nonce})
 		}

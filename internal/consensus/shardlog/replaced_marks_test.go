@@ -16,7 +16,7 @@ func TestTwoLiarsCannotCrowdOutAnHonestSeatWithAReplacedMark(t *testing.T) {
 	s.Hook = func(p *simloop.Packet) {
 		if m, is := p.Clone().(*fence.Granted); is && m.Grant.Seat < 2 {
 			m.Generation++
-			m.Grant.Signature, p.Message = fence.SignGrant(s.Network.ID, p.From.Key, m.Claim, m.Generation, m.Grant.Seat, m.Mark).Signature, m
+			m.Grant.Signature, p.Message = fence.SignGrant(s.Network.ID, p.From.Key, m.Claim, m.Generation, m.Grant.Seat, m.Mark, m.Grant.Noted).Signature, m
 		} else if is {
 			p.Delay = 20 * time.Millisecond
 		}

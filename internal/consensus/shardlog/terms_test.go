@@ -118,6 +118,23 @@ func (s *shard) plant(n *simloop.Node, record fence.Record) {
 	n.Restart()
 }
 
+// plantNoted gives a seat the record that it would have after noting a mark.
+func (s *shard) plantNoted(n *simloop.Node, record fence.Record) {
+	n.Kill()
+	cell, _, err := disk.OpenCellOrReset(n.Disk, fence.File, 0, s.must)
+	s.must(err)
+	record.Noted = record.Mark.Tip()
+	s.must(errors.Join(cell.Store(wire.Pack(2, fence.Export{record})), cell.Close()))
+	n.Restart()
+}
+
+// plantHeard has a seat store a mark that three peers show it.
+func (s *shard) plantHeard(n *simloop.Node, record fence.Record) {
+	for peer := range 3 {
+		n.Handler.(certifier).Merge(peer, fence.Export{record})
+	}
+}
+
 func TestAPresentKeyCannotUseUpTheTerms(t *testing.T) {
 	ways := map[string]func(s *shard, from *replica, term uint64){
 		"claim": func(s *shard, from *replica, term uint64) {

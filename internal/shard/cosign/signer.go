@@ -48,7 +48,6 @@ type Answer struct {
 type Log interface {
 	Leader() string
 	Marked() proof.Position
-	NoteMarked(proof.Position)
 	Read(after, upTo uint64) ([]shardlog.Entry, error)
 }
 
@@ -101,8 +100,6 @@ func (s *Signer) Take(from roster.Node, m *Request) {
 		return
 	}
 	s.waiting = append(s.waiting[max(len(s.waiting)+1-maxWaiting, 0):], request)
-	// A leader offers only what is marked. Its appends say so too, but may wait behind a long queue of entries.
-	s.log.NoteMarked(p.To)
 	s.Advance()
 }
 

@@ -2,21 +2,22 @@ package wal
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 
-const linkTag = "keelstone/link/1"
-
-// LinkedTo returns the entry with its link: the SHA-256 of the link before it, its position and its data.
+// LinkedTo returns the entry with its digest and its link: the SHA-256 of the link before it, its position and that digest.
 func (e Entry) LinkedTo(previous proof.Hash) Entry {
-	head := append(append(make([]byte, 0, sha256.BlockSize), linkTag...), previous[:]...)
-	hash := sha256.New()
-	hash.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(head, e.Term), e.Index))
-	hash.Write(e.Data)
-	e.Previous, e.Link = previous, proof.Hash(hash.Sum(nil))
+	e.Previous, e.Digest = previous, sha256.Sum256(e.Data)
+	e.Link = fence.Tip{Index: e.Index - 1, Link: previous}.Next(e.Term, e.Digest).Link
 	return e
+}
+
+// Tip returns the position and the link of an index from the base to the last entry.
+func (l *Log) Tip(index uint64) fence.Tip {
+	at, _ := l.At(index)
+	return fence.Tip{Term: at.Term, Index: at.Index, Link: l.Link(index)}
 }
 
 // Link returns the link of an index from the base to the last entry. It is zero for an

@@ -44,6 +44,7 @@ type Entry struct {
 	Sum  uint32 // disk.Checksum of Data, made once by the leader that proposed it
 	// Link is a hash of the entry and of Previous, the link of the one before. Both are zero in an entry of an earlier release.
 	Previous, Link proof.Hash
+	Digest         proof.Hash // of Data, from LinkedTo. It is not stored
 	// Vouched is this replica's own note that the log before the entry has all that earlier terms marked. Only Append reads it.
 	Vouched bool
 }
