@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/cosign"
 )
@@ -348,7 +349,7 @@ func TestAReplicaThatIsElectedAndCannotReadItsLogYields(t *testing.T) {
 	n.Run(50 * time.Millisecond)
 	marked, held := n.replica(leader).log.Marked().Index, false
 	n.Hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*shardlog.Append); ok && p.To.Name == stuck && m.Mark > marked && !held {
+		if m, ok := p.Message.(*fence.Proof); ok && p.To.Name == stuck && m.Notes[0].Index > marked && !held {
 			n.slowJobs[stuck].next, held = time.Minute, true // the job that reads the entry
 		}
 		_, asks := p.Message.(*cosign.Request)
