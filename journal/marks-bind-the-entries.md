@@ -39,27 +39,11 @@ Each entry has a **link**: the SHA-256 of the link before it, its position and i
 
 ## What remains
 
-**A leader's own term.** No grant covers it, and a seat does not check that one mark leads to the next. So a leader can give its two followers different entries, or say *accepted* of what it never logged (`TestOpenALeaderThatForgesItsOwnTermsEntriesLosesNoAcceptedSpend`).
-
-It was proposed that a follower should send the gateway receipts of each marked entry, and the gateway wait for both words. That is needed before *accepted* can be believed of a lying leader, but it is not enough:
-
-1. The follower has only the leader's word that the entry is marked. Seats would have to sign their notes, or tell it too.
-2. The leader can then get a rival entry marked and cosigned with its *other* follower. Seats would have to check each mark against their last, and each cut against their marks.
-3. It can still offer no slice, until the spends expire.
-
-The first two make the seats a Byzantine log of every shard, on the path of each spend. None of it was built.
-
-The cheapest design that we have for those two is only reasoned:
-
-1. A link hashes the digest of the entry's data, and not the data. Each note then carries the digests after the index that its seat last noted.
-2. Within a term, a seat notes only a mark that those lead to from its own last one, unless a certified cut has passed that. It signs its own mark in answer, and not the one that it was sent. Two quorums then share an honest seat that checked the chain.
-3. A follower takes an entry for marked only on five such answers whose links its log holds, or on a certified round. That is five signatures for each of about 21 marks a second.
-
-A leader could still tell a gateway *accepted* of what it never logged. A gateway can tell a client the same, within the fault model.
+**A leader's own term** is [closed](a-leaders-own-term.md) too. That changed what a link hashes, what a grant names, and when a follower drops entries.
 
 **A second liar.** A lying seat's grant can be one of the three. A second replica can acknowledge anything.
 
-**A mark that nobody holds** stopped a shard within the fault model. It is [closed](reviews/marks-and-forgotten-answers.md#a-mark-that-every-log-replaced), but for logs whose last entry an earlier release stored, or has lost its header, and for [a follower that is behind](reviews/vouched-entries.md#two-stalls-that-remain).
+**A mark that nobody holds** stopped a shard within the fault model. It is [closed](reviews/marks-and-forgotten-answers.md#a-mark-that-every-log-replaced), and so are [two stalls that were left](a-leaders-own-term.md#two-stalls-went-with-it).
 
 **A follower that was fed forged entries** may apply them, if a round with the true ones is certified first. It then misses the round's root, and takes the subtree from a peer.
 

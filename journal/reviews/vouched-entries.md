@@ -10,11 +10,11 @@ A model read [the bit that lets a log pass a mark](marks-and-forgotten-answers.m
 
 ## Two stalls that remain
 
-[Generations](../generations.md#what-went) close neither.
+[Generations](../generations.md#what-went) close neither. [Grants that name a seat's own mark](../a-leaders-own-term.md#two-stalls-went-with-it) have since closed both.
 
-**Logs without the bit** cannot tell a replaced mark from an accepted one that they lack (`TestOpenLogsThatCannotVouchPassAMarkThatEveryLogReplaced`).
+**Logs without the bit** cannot tell a replaced mark from an accepted one that they lack (`TestLogsThatCannotVouchPassAMarkThatEveryLogReplaced`).
 
-**A follower that is behind** has no bit of a later term, so the entry that replaced the mark's looks forged to it (`TestOpenAFollowerThatIsBehindTakesALeaderThatPassedAMark`). If its vote and acknowledgement are needed, no later mark can end that. To close it, the leader would have to show the mandate under which the entry was replaced.
+**A follower that is behind** has no bit of a later term, so the entry that replaced the mark's looks forged to it (`TestAFollowerThatIsBehindTakesALeaderThatPassedAMark`). If its vote and acknowledgement are needed, no later mark can end that. To close it, the leader would have to show the mandate under which the entry was replaced.
 
 ## Planted bugs
 
