@@ -24,7 +24,7 @@ func (s *service) admin(host string) http.Handler {
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(config.KeyHeader, f.PublicKey.String())
-		switch report := s.report.Load(); {
+		switch report := s.report(); {
 		case report == nil:
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 		case len(report.Problems) > 0:
@@ -40,7 +40,7 @@ func (s *service) metrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	gauge := func(name, help string, value func(*wire.MachineReport) int) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			if report := s.report.Load(); report != nil {
+			if report := s.report(); report != nil {
 				return float64(value(report))
 			}
 			return 0

@@ -291,3 +291,11 @@ func TestOnlyTheOperatorsLaterTokensAreTakenAndOnlyGatewaysMachinesGetThem(t *te
 		t.Errorf("the gateway has %q", got)
 	}
 }
+
+func TestAServiceThatIsStuckOffersNoPlace(t *testing.T) {
+	s := new(service)
+	s.tended.Store(&tended{newBench(t).tend(), time.Now().Add(-2 * stuckAfter)})
+	if report := s.report(); report.Offers != nil || report.Problems == nil || s.tended.Load().report.Offers == nil {
+		t.Errorf("%+v", report)
+	}
+}

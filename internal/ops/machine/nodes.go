@@ -18,8 +18,12 @@ import (
 	"keelstone.example/keelstone/internal/ops/upgrade"
 )
 
-// maxOffers is how many nodes a machine can be given by one roster, after the first.
-const maxOffers = 16
+const (
+	// maxOffers is how many nodes one roster can give a machine, in a network that already runs.
+	maxOffers = 16
+	// maxProblems keeps a report within what a seat reads.
+	maxProblems = 16
+)
 
 // nodes keeps the machine's folders and processes in line with a roster. One goroutine uses it.
 type nodes struct {
@@ -36,7 +40,7 @@ type nodes struct {
 func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 	report := &wire.MachineReport{Version: f.Roster.Version}
 	note := func(what string, err error) bool {
-		if err != nil {
+		if err != nil && len(report.Problems) < maxProblems {
 			report.Problems = append(report.Problems, fmt.Sprintf("%s: %.500v", what, err))
 		}
 		return err == nil

@@ -52,7 +52,7 @@ func newPeers(s *service, own *joining.Folder, listen func(string) (net.Listener
 func (p *peers) handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.MachineQuery:
-		if report := p.report.Load(); report != nil {
+		if report := p.report(); report != nil {
 			p.transport.Send(from.Name, report)
 		}
 	case *wire.Counted:
@@ -70,7 +70,7 @@ func (p *peers) answer(from roster.Node, request []byte) []byte {
 	var answers []any
 	switch m, _ := wire.Decode(from.Role, request, nil); m := m.(type) {
 	case *wire.MachineQuery:
-		if report := p.report.Load(); report != nil {
+		if report := p.report(); report != nil {
 			answers = append(answers, report)
 		}
 	case *wire.MachineSupply:

@@ -52,8 +52,28 @@ type service struct {
 	nodes    *nodes
 	peers    *peers
 	wake     chan struct{}
-	// report is the newest. It is nil until the machine has been tended once.
-	report atomic.Pointer[wire.MachineReport]
+	tended   atomic.Pointer[tended]
+}
+
+// tended is how the machine stood when it was last tended.
+type tended struct {
+	report *wire.MachineReport
+	at     time.Time
+}
+
+// stuckAfter outlasts the wait for a node that does not stop.
+const stuckAfter = 30 * time.Second
+
+// report is nil until the machine has been tended once. One whose disk hangs must not go on offering places.
+func (s *service) report() *wire.MachineReport {
+	switch last := s.tended.Load(); {
+	case last == nil:
+		return nil
+	case time.Since(last.at) > stuckAfter:
+		return &wire.MachineReport{Version: last.report.Version, Problems: []string{"its service is stuck, as on a disk that hangs"}}
+	default:
+		return last.report
+	}
 }
 
 // Run runs the machine whose folder is dir until ctx ends, and then stops its nodes.
@@ -151,9 +171,9 @@ func (s *service) tend() {
 	if trouble != nil {
 		report.Problems = append(report.Problems, trouble.Error())
 	}
-	last := s.report.Swap(report)
+	last := s.tended.Swap(&tended{report, time.Now()})
 	for _, problem := range report.Problems {
-		if last == nil || !slices.Contains(last.Problems, problem) {
+		if last == nil || !slices.Contains(last.report.Problems, problem) {
 			s.log.Warn(problem)
 		}
 	}
