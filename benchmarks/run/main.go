@@ -88,6 +88,7 @@ var steps = map[string]step{
 	"slow-committee":  {"slow certification, with spells of worse; needs -tags faults", slowCommittee},
 	"frozen-seats":    {"load, while two of the seats that check it are frozen", frozenSeats},
 	"shard-killed":    {"load, and a third of the way through the last shard dies; needs --shards 3 or more", shardKilled},
+	"slow-agents":     {"load, in turn with the certifiers' keys in files and in agents that take 10 ms a signature", slowAgents},
 	"leader-killed":   {"load, while one leader after another is killed and returns", leaderKilled},
 	"leader-starved":  {"the same, but each runs a quarter of the time for a while", leaderStarved},
 	"leader-old-disk": {"load, while the leader goes back to an old disk; copies one replica's data", leaderOldDisk},

@@ -59,7 +59,7 @@ func (k nodeKey) giveTo(env *loop.Env, runner *loop.Runner) {
 		cfg.Lines = append(cfg.Lines, func(statement []byte, done func(proof.Signature, error)) {
 			var signature proof.Signature
 			var err error
-			runner.Go(func() { signature, err = keyagent.Sign(path, cfg.PublicKey, statement) }, func() { done(signature, err) })
+			runner.Go(func() { signature, err = linked.SignAt(path, statement) }, func() { done(signature, err) })
 		})
 	}
 	env.Agent = signer.Start(*env, cfg)

@@ -95,7 +95,7 @@ func (n *network) dial(options *net.Dialer, ctx context.Context, protocol, addre
 		open = n.dialUDP
 	}
 	var c *conn
-	to, err := n.parse(address)
+	to, err := n.parse(asTCP(protocol, address))
 	if err == nil {
 		c, err = open(ctx, n.lend(loopback), to)
 	}
@@ -157,7 +157,7 @@ type listener struct {
 
 // listen is sockets.Listen.
 func (n *network) listen(_ *net.ListenConfig, ctx context.Context, protocol, address string) (net.Listener, error) { //nolint:revive // a method's receiver comes first
-	at, err := n.parse(address)
+	at, err := n.parse(asTCP(protocol, address))
 	l := &listener{address: net.TCPAddrFromAddrPort(at), owner: programOf(ctx), waiting: make(chan *conn, backlog)}
 	if err == nil {
 		l.unbind, err = bind(n, n.tcp, at, l)

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/keyagent"
 	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -69,7 +70,13 @@ func ReadSigner(path string) (crypto.Signer, error) {
 	if err := link.check(); err != nil {
 		return nil, fmt.Errorf("%s is neither an Ed25519 private key nor a link to one: %w", path, err)
 	}
-	return keyagent.New(link.PublicKey, link.Agents...), nil
+	key := keyagent.New(link.PublicKey, link.Agents...)
+	check, err := sudo.PeerCheck(path)
+	if err != nil {
+		return nil, err
+	}
+	key.CheckPeer = check
+	return key, nil
 }
 
 // Signer reads the folder's key. A certifier's or the operator's may be in an agent.

@@ -27,6 +27,9 @@ const Patience = 10 * time.Second
 
 // Key is a crypto.Signer for a key in one or more agents. It is safe for concurrent use.
 type Key struct {
+	// CheckPeer, if set, may refuse a connection before anything is sent.
+	CheckPeer func(net.Conn) error
+
 	public proof.PublicKey
 	paths  []string
 	// turn is held during a signature, and holds the index of the agent that made the last.
@@ -60,7 +63,7 @@ func (k *Key) Sign(_ io.Reader, message []byte, opts crypto.SignerOpts) (_ []byt
 		return nil, fmt.Errorf("the agent at %s is busy, or hangs", k.paths[0])
 	}
 	for range k.paths {
-		signature, failure := Sign(k.paths[at], k.public, message)
+		signature, failure := k.SignAt(k.paths[at], message)
 		if failure == nil {
 			return signature[:], nil
 		}
@@ -69,13 +72,14 @@ func (k *Key) Sign(_ io.Reader, message []byte, opts crypto.SignerOpts) (_ []byt
 	return nil, err
 }
 
-// Sign has the agent at a socket sign a message.
-func Sign(path string, public proof.PublicKey, message []byte) (signature proof.Signature, err error) {
+// SignAt has the agent at one socket sign a message, and waits for no other signature.
+func (k *Key) SignAt(path string, message []byte) (signature proof.Signature, err error) {
+	public := k.public
 	key, err := ssh.NewPublicKey(ed25519.PublicKey(public[:]))
 	if err != nil {
 		return signature, err
 	}
-	err = call(path, func(a agent.Agent) error {
+	err = call(path, k.CheckPeer, func(a agent.Agent) error {
 		made, err := a.Sign(key, message)
 		if err != nil {
 			return fmt.Errorf("it did not sign %d bytes with the key %s: check that `ssh-add -L` lists it, and that its module works (%w)", len(message), public, err)
@@ -91,7 +95,7 @@ func Sign(path string, public proof.PublicKey, message []byte) (signature proof.
 
 // List returns the Ed25519 keys of the agent at a socket.
 func List(path string) (keys []proof.PublicKey, err error) {
-	err = call(path, func(a agent.Agent) error {
+	err = call(path, nil, func(a agent.Agent) error {
 		listed, err := a.List()
 		for _, entry := range listed {
 			if parsed, err := ssh.ParsePublicKey(entry.Blob); err == nil && parsed.Type() == ssh.KeyAlgoED25519 {
@@ -105,13 +109,18 @@ func List(path string) (keys []proof.PublicKey, err error) {
 
 // call uses a new connection each time, which costs far less than a signature. So no
 // late answer is taken for the next request's, and an agent's restart needs no care.
-func call(path string, ask func(agent.Agent) error) error {
+func call(path string, checkPeer func(net.Conn) error, ask func(agent.Agent) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
 	conn, err := sockets.Dial(new(net.Dialer), ctx, "unix", path)
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
+	}
+	if err == nil && checkPeer != nil {
+		err = checkPeer(conn)
+	}
+	if err == nil {
 		err = ask(agent.NewClient(struct{ io.ReadWriter }{conn})) // with no Close in sight, it starts no goroutine
 	}
 	switch {
