@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: "{{ $labels.sender }} sends replies that do not verify."
           runbook: docs/runbook.md#keelstonebadcertifier
+      - alert: KeelstoneSignerFailing
+        expr: keelstone_certifier_signer_failing == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "An agent of {{ $labels.node }} does not sign."
+          runbook: docs/runbook.md#keelstonesignerfailing
       - alert: KeelstoneCertifierLostState
         expr: keelstone_certifier_lost_state_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: page}

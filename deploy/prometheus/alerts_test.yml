@@ -333,6 +333,17 @@ tests:
         eval_time: 20m
         exp_samples: *dead
 
+  - name: an agent that stays broken pages, and one that restarts does not
+    interval: 15s
+    input_series:
+      - {series: 'keelstone_certifier_signer_failing{node="certifier-0"}', values: 0 1x10}
+      - {series: 'keelstone_certifier_signer_failing{node="certifier-1"}', values: 0x5 1 1 0x3}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertstate="firing",alertname="KeelstoneSignerFailing"})
+        eval_time: 105s
+        exp_samples:
+          - {labels: '{node="certifier-0"}', value: 1}
+
   - name: a gateway, which stores next to nothing, may have a small disk
     interval: 15s
     input_series:

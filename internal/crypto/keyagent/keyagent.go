@@ -22,8 +22,12 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Patience is how long an agent has to answer.
-const Patience = 10 * time.Second
+const (
+	// Patience is how long an agent has to answer.
+	Patience = 10 * time.Second
+	// turnPatience is less than a peer gives a handshake. A longer queue would sign only for those that have gone.
+	turnPatience = 2 * time.Second
+)
 
 // Key is a crypto.Signer for a key in one or more agents. It is safe for concurrent use.
 type Key struct {
@@ -59,7 +63,7 @@ func (k *Key) Sign(_ io.Reader, message []byte, opts crypto.SignerOpts) (_ []byt
 	select {
 	case at = <-k.turn:
 		defer func() { k.turn <- at }()
-	case <-time.After(Patience):
+	case <-time.After(turnPatience):
 		return nil, fmt.Errorf("the agent at %s is busy, or hangs", k.paths[0])
 	}
 	for range k.paths {
