@@ -74,6 +74,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Operating
 
 - A signed roster names the nodes: [changing-a-network](changing-a-network.md), [growing-a-shard](growing-a-shard.md), [doubling](doubling.md), [changes-that-fail](changes-that-fail.md), [forgetting-former-keys](forgetting-former-keys.md).
+- A key in a hardware module signs votes first, and licenses a key in memory for the rest: [keys-in-agents](keys-in-agents.md).
 - The operator's key changes only by a file on each node: [operator-keys](operator-keys.md), [five-seats-confirm-a-roster](five-seats-confirm-a-roster.md).
 - Five certifiers must consent to a new key or address: [consent](consent.md), [cancelling-a-replacement](cancelling-a-replacement.md), [moving-a-certifier](moving-a-certifier.md).
 - Outlasting the loss of a site takes four: [four-sites](four-sites.md), [the-wait-across-sites](the-wait-across-sites.md), [cold-links-and-a-hasty-refusal](cold-links-and-a-hasty-refusal.md), [trimming-the-calm-wait](trimming-the-calm-wait.md).
