@@ -1,4 +1,4 @@
-// Package hugeheap backs Go's heap with huge pages on machines that give them
+// Package hugeheap backs Go's heap and the program with huge pages, on machines that give them
 // only on request, which is Linux's usual setting.
 //
 // A burst of single calls grows a heap by a gigabyte in a few seconds. In pages

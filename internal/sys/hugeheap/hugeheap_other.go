@@ -9,3 +9,6 @@ func Reserve() {}
 
 // Warm touches nothing.
 func Warm(context.Context, int64) (touched int64) { return 0 }
+
+// MapProgram does nothing.
+func MapProgram() {}
