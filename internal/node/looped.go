@@ -89,7 +89,7 @@ func (n *node) startLoop(life context.Context, key nodeKey) (service, transport.
 		l.feed = feed.Handler(env.Key, replicaFeed{l, n.folder})
 	}
 	n.jobs.Go(func() { n.fail(l.runner.Run(life)) })
-	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil
+	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.RunOrPost}, nil
 }
 
 func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner) (gate, error) {

@@ -21,6 +21,9 @@ const maxIdleWorkers = 8
 type Runner struct {
 	send   func(to string, m any)
 	queue  chan func()
+	queued atomic.Int32 // callbacks that have been posted and have not ended
+	// turn holds a token while Run is running and no callback is. Whoever runs one takes it meanwhile.
+	turn   chan struct{}
 	jobs   chan job // to a worker that is idle
 	idle   atomic.Int32
 	start  time.Time
@@ -35,7 +38,7 @@ type Runner struct {
 func NewRunner(send func(to string, m any)) *Runner {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	r := &Runner{send: send, queue: make(chan func(), maxBacklog), jobs: make(chan job), start: time.Now()}
+	r := &Runner{send: send, queue: make(chan func(), maxBacklog), turn: make(chan struct{}, 1), jobs: make(chan job), start: time.Now()}
 	r.rand = rand.New(rand.NewChaCha8(seed))
 	r.failed, r.fail = context.WithCancelCause(context.Background())
 	return r
@@ -44,11 +47,15 @@ func NewRunner(send func(to string, m any)) *Runner {
 // Run runs callbacks until ctx ends, when it returns nil, or until Fail, when
 // it returns that error.
 func (r *Runner) Run(ctx context.Context) error {
+	r.turn <- struct{}{}
+	defer func() { <-r.turn }()
 	defer r.fail(context.Canceled)
 	for r.failed.Err() == nil {
 		select {
 		case f := <-r.queue:
-			f()
+			<-r.turn
+			r.runInTurn(f)
+			r.queued.Add(-1)
 		case <-r.failed.Done():
 		case <-ctx.Done():
 			return nil
@@ -59,9 +66,32 @@ func (r *Runner) Run(ctx context.Context) error {
 
 // Post queues f for the loop. Any goroutine but the loop's own may call it.
 func (r *Runner) Post(f func()) {
+	r.queued.Add(1)
 	select {
 	case r.queue <- f:
 	case <-r.failed.Done():
+	}
+}
+
+// RunOrPost is Post, but if the loop is idle, the caller takes its place and runs f. That spares waking
+// another thread, which costs more than most callbacks. So f must not wait for anything of the caller's.
+func (r *Runner) RunOrPost(f func()) {
+	if r.queued.Load() == 0 {
+		select {
+		case <-r.turn:
+			r.runInTurn(f)
+			return
+		default:
+		}
+	}
+	r.Post(f)
+}
+
+// runInTurn runs f unless the loop has failed, and gives up the turn.
+func (r *Runner) runInTurn(f func()) {
+	defer func() { r.turn <- struct{}{} }()
+	if r.failed.Err() == nil {
+		f()
 	}
 }
 
@@ -93,7 +123,7 @@ func (r *Runner) work(j job) {
 	for {
 		j.work()
 		if j.done != nil {
-			r.Post(j.done)
+			r.RunOrPost(j.done)
 		}
 		if r.idle.Load() >= maxIdleWorkers {
 			return

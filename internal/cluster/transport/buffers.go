@@ -1,35 +1,54 @@
 package transport
 
 import (
-	"bufio"
 	"io"
 	"sync"
+
+	"keelstone.example/keelstone/internal/sys/rawio"
 )
 
-var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, socketBuffer) }}
+var writeBuffers = sync.Pool{New: func() any { return new([socketBuffer]byte) }}
 
-// gatherer is a bufio.Writer that has its buffer only from a write until the next flush.
+// gatherer batches TLS records into system calls. It has its buffer only from a write until the next flush.
 // A node that sends to many then uses a few buffers, which stay in the processor's cache.
 type gatherer struct {
 	to     io.Writer
-	buffer *bufio.Writer
+	buffer *[socketBuffer]byte
+	unsent []byte // in buffer
 }
 
 func (g *gatherer) Write(p []byte) (int, error) {
-	if g.buffer == nil {
-		g.buffer = writeBuffers.Get().(*bufio.Writer)
-		g.buffer.Reset(g.to)
+	if len(p) > cap(g.unsent)-len(g.unsent) {
+		if err := g.Flush(); err != nil {
+			return 0, err
+		}
+		g.buffer = writeBuffers.Get().(*[socketBuffer]byte)
+		g.unsent = g.buffer[:0]
 	}
-	return g.buffer.Write(p)
+	g.unsent = append(g.unsent, p...)
+	return len(p), nil
 }
 
-func (g *gatherer) Flush() error {
-	if g.buffer == nil {
-		return nil
+func (g *gatherer) Flush() (err error) {
+	if len(g.unsent) > 0 {
+		_, err = g.to.Write(g.unsent)
 	}
-	err := g.buffer.Flush()
-	g.buffer.Reset(nil)
-	writeBuffers.Put(g.buffer)
-	g.buffer = nil
+	g.release()
 	return err
+}
+
+// tryFlush sends what the socket has room for, and reports whether that was all.
+func (g *gatherer) tryFlush(to rawio.TryWriter) bool {
+	if g.unsent = g.unsent[to.TryWrite(g.unsent):]; len(g.unsent) > 0 {
+		return false
+	}
+	g.release()
+	return true
+}
+
+func (g *gatherer) release() {
+	if g.buffer != nil {
+		writeBuffers.Put(g.buffer)
+	}
+	g.buffer, g.unsent = nil, nil
 }

@@ -33,8 +33,9 @@ const socketBuffer = 256 << 10
 // to make progress, and batches them once it is given buffers.
 type socket struct {
 	net.Conn
-	in  io.Reader
-	out io.Writer
+	in    io.Reader
+	out   io.Writer
+	tryer rawio.TryWriter // nil if every write may block
 	// near says, for the fault controls, that the peer is in this node's site.
 	near atomic.Bool
 }
@@ -42,7 +43,9 @@ type socket struct {
 // newSocket returns a socket that reads no more than a handshake needs, until it is trusted.
 func newSocket(raw net.Conn) *socket {
 	s := new(socket)
-	s.Conn = fault.PeerLink(rawio.Wrap(raw), func() bool { return !s.near.Load() })
+	raw = rawio.Wrap(raw)
+	s.tryer, _ = raw.(rawio.TryWriter)
+	s.Conn = fault.PeerLink(raw, func() bool { return !s.near.Load() })
 	s.in, s.out = io.LimitReader(timed{s.Conn}, maxHandshakeBytes), timed{s.Conn}
 	return s
 }
@@ -51,6 +54,9 @@ func (t *Transport) isNear(peer roster.Node) bool {
 	self, _ := t.config.Roster().Peer(t.config.Name)
 	return self.Near(peer)
 }
+
+// mayTry reports whether writes may go straight to tryer.
+func (s *socket) mayTry() bool { return s.tryer != nil && !fault.Hinders(s.Conn) }
 
 func (s *socket) trust() { s.in = timed{s.Conn} }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/proof"
 )
 
 var (
@@ -45,7 +43,9 @@ type link struct {
 	redial chan struct{}
 	// hangUp ends its connection. It is nil if there is none.
 	hangUp atomic.Pointer[context.CancelCauseFunc]
-	// usedAt is when run last took a message from the queue.
+	// writer is that connection's.
+	writer atomic.Pointer[writer]
+	// usedAt is when a message was last sent or dropped. While there is a writer, that keeps it.
 	usedAt    time.Time
 	idleLimit time.Duration
 	standby   deadline // until then it is not idle
@@ -106,8 +106,18 @@ func (l *link) run() {
 	}
 }
 
-func (l *link) idle() bool {
-	return time.Since(l.usedAt) > l.idleLimit && l.queue.size() == 0 && !l.standby.ahead()
+// send writes or queues f, and reports false if the queue is full.
+func (l *link) send(f frame) bool {
+	if w := l.writer.Load(); w != nil && w.writeAtOnce(f) {
+		return true
+	}
+	return l.queue.push(f)
+}
+
+func (l *link) idle() bool { return l.idleSince(l.usedAt) }
+
+func (l *link) idleSince(usedAt time.Time) bool {
+	return time.Since(usedAt) > l.idleLimit && l.queue.size() == 0 && !l.standby.ahead()
 }
 
 // awaitUse waits for as long as the link is idle, and reports whether the transport is still open.
@@ -167,67 +177,27 @@ func (l *link) feed(c *conn) (err error) {
 	defer l.hangUp.Store(nil)
 	context.AfterFunc(ctx, c.close)
 	l.t.watch(ctx, c, hangUp)
-	out := &gatherer{to: c.patrolled()}
-	c.socket.out = out
 	l.t.tasks.Go(func() { hangUp(hearBeats(ctx, c)) })
-	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
-	var siblings wire.Siblings
-	write := func(f frame, last bool) {
-		if f.isStale() {
-			dropped.WithLabelValues(laneNames[l.lane], "stale").Inc()
-		} else if err == nil {
-			f.head, f.bulk = siblings.Pack(f.head, f.bulk, l.usedAt)
-			err = writer.write(f)
-			sent.Add(float64(f.size()))
-		}
-		if err == nil && last {
-			err = out.Flush()
-		}
-	}
-	var told proof.Hash
-	tellRoster := func() {
-		if digest := l.t.config.RosterDigest; l.lane == wire.Control && digest != nil && digest() != told {
-			told = digest()
-			err = cmp.Or(writeDigest(c.tls, told), out.Flush())
-		}
-	}
-	tellRoster()
-	for err == nil {
+	w := newWriter(l, c)
+	l.writer.Store(w)
+	defer func() {
+		l.writer.Store(nil)
+		l.usedAt = w.stop()
+	}()
+	for err = w.tellRoster(); err == nil; {
 		select {
 		case <-l.queue.ready:
-			l.queue.drain(func(f frame, last bool) {
-				write(f, last)
-				c.used.Store(true)
-				l.usedAt = time.Now()
-			})
+			err = w.writeQueued()
 		case <-c.watch.visited:
-			if l.idle() {
-				return sayGoodbye(ctx, c, out)
+			if l.idleSince(w.lastUse()) {
+				return w.sayGoodbye(ctx)
 			}
-			tellRoster()
-			if time.Since(l.usedAt) > heartbeatSpared {
-				write(frame{}, true)
-			}
+			err = cmp.Or(w.tellRoster(), w.beat())
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
 	return cmp.Or(context.Cause(ctx), err)
-}
-
-// sayGoodbye returns errIdle once the peer has hung up in reply, having read all that came before.
-// To hang up first could fail the peer's next heartbeat, which it would take for a break.
-func sayGoodbye(ctx context.Context, c *conn, out *gatherer) error {
-	_, err := c.tls.Write(goodbye.append(nil))
-	if err = cmp.Or(err, out.Flush()); err != nil {
-		return err
-	}
-	c.watch.frame.set(silenceLimit)
-	<-ctx.Done()
-	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
-		return err
-	}
-	return errIdle
 }
 
 // hearBeats reads the peer's heartbeats until they stop. It reads below TLS: their

@@ -69,6 +69,16 @@ func PeerLink(conn net.Conn, isFar func() bool) net.Conn {
 	return newLink(cuttable(conn, func() bool { return isFar() && Active("site.cut") }), isFar)
 }
 
+// Hinders reports whether a control would hold up the next write to a connection from Link or PeerLink.
+func Hinders(conn net.Conn) bool {
+	l, _ := conn.(*link)
+	if l == nil || !l.writing.TryLock() {
+		return l != nil
+	}
+	defer l.writing.Unlock()
+	return l.underway != nil || l.delay() > 0 || Delay("link.narrow") > 0 || l.isCut()
+}
+
 func newLink(conn *cutConn, isFar func() bool) *link {
 	closed, hangUp := context.WithCancel(context.Background())
 	return &link{cutConn: conn, isFar: isFar, closed: closed, hangUp: hangUp}
@@ -102,11 +112,15 @@ func (l *link) Write(p []byte) (int, error) {
 	return written, nil
 }
 
-func (l *link) send(p []byte) (int, error) {
-	delay := Delay("link.slow")
+func (l *link) delay() time.Duration {
 	if l.isFar != nil && l.isFar() {
-		delay += Delay("site.far")
+		return Delay("link.slow") + Delay("site.far")
 	}
+	return Delay("link.slow")
+}
+
+func (l *link) send(p []byte) (int, error) {
+	delay := l.delay()
 	if l.underway == nil {
 		if delay == 0 {
 			return l.cutConn.Write(p)

@@ -31,6 +31,9 @@ func Link(conn net.Conn) net.Conn { return conn }
 // PeerLink is Link for a connection with another node, which may be in another site.
 func PeerLink(conn net.Conn, _ func() bool) net.Conn { return conn }
 
+// Hinders reports whether a control would hold up the next write to a connection from Link or PeerLink.
+func Hinders(net.Conn) bool { return false }
+
 // Datagrams is Link for a UDP socket.
 func Datagrams(conn udp.Conn) udp.Conn { return conn }
 

@@ -13,6 +13,7 @@ type conn struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
+	tryOnce func(fd uintptr) bool
 }
 
 // transfer is the read or the write that is under way. It is kept, with its step, so that none allocates.
@@ -35,6 +36,10 @@ func Wrap(c net.Conn) net.Conn {
 	w.raw, _ = tcp.SyscallConn() // fails only for a zero TCPConn
 	w.in.call, w.in.step = syscall.SYS_READ, w.in.try
 	w.out.call, w.out.step = syscall.SYS_WRITE, w.out.try
+	w.tryOnce = func(fd uintptr) bool {
+		w.out.try(fd)
+		return true
+	}
 	return w
 }
 
@@ -79,3 +84,9 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (int, error) { return c.run(&c.out, "write", c.raw.Write, p) }
+
+// TryWrite implements TryWriter.
+func (c *conn) TryWrite(p []byte) int {
+	n, _ := c.run(&c.out, "write", func(func(uintptr) bool) error { return c.raw.Write(c.tryOnce) }, p)
+	return n
+}
