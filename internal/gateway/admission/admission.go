@@ -158,6 +158,9 @@ func (c *Controller) Refusing() bool { return c.served < samples }
 // InSurge reports whether one has in the last three. Clients hold back for nearly as long, and hide the surge from the shards.
 func (c *Controller) InSurge() bool { return c.served < surgeSigns }
 
+// Crowded reports whether there is a surge, or a line.
+func (c *Controller) Crowded() bool { return c.InSurge() || c.signs.Line > time.Second }
+
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
 	if !c.Refusing() && !c.LinkFull() && (c.window.size == 0 || !c.window.late) {

@@ -21,6 +21,16 @@ var (
 	overdue    = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}
 )
 
+// shardDownInACrowd has clients wait as long as they will. Each retry costs what a spend for a sound shard does, and takes its room.
+var shardDownInACrowd = Refusal(shardDown.Refusal, 2000, shardDown.Message)
+
+func (d *Dispatcher) shardDown() *pb.Failure {
+	if d.view.Crowded.Load() {
+		return shardDownInACrowd
+	}
+	return shardDown
+}
+
 // AllOverloaded takes the place of Overloaded while no shard has room, or the gateway has none. It
 // has clients hold back, which they must not do for one shard of several.
 var AllOverloaded = &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true, Message: "the network is overloaded; try again shortly"}
@@ -69,4 +79,4 @@ func ShardRefusal(reason wire.Reason) *pb.Failure {
 func Refused(why *pb.Failure) Reply { return Reply{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: why} }
 
 // Unreachable reports that the request was refused because its shard is down, or cut off from this gateway.
-func (r Reply) Unreachable() bool { return r.Failure == shardDown }
+func (r Reply) Unreachable() bool { return r.Failure == shardDown || r.Failure == shardDownInACrowd }

@@ -96,7 +96,7 @@ func (d *Dispatcher) attendJoined(r *request) {
 		d.endUnproven(r)
 	case r.state == joinedUnaccepted && d.outlived(r): // the spend that it has joined is only marked
 		d.table.leave(r)
-		d.giveUp(r, shardDown)
+		d.giveUp(r, d.shardDown())
 	case r.state != joinedPolling:
 	case d.now < leaveAt:
 		d.table.due[r.slot] = leaveAt

@@ -139,7 +139,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 	case late && d.view.Mirror:
 		d.finish(r, Refused(mirrorLate), d.timing.BriefHold)
 	case late || (!p.open && d.leaderless(rt)):
-		d.finish(r, Refused(shardDown), d.timing.BriefHold)
+		d.finish(r, Refused(d.shardDown()), d.timing.BriefHold)
 	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, p)):
 		d.shed(r, Overloaded)
 	case !d.asking(r, rt) && p.clear(r, d.now):
@@ -171,7 +171,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	case d.now <= end && d.traces(r, rt):
 	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():
 		if !d.asksFollower(r, rt) {
-			d.giveUp(r, shardDown)
+			d.giveUp(r, d.shardDown())
 		}
 	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)
@@ -276,9 +276,9 @@ func (d *Dispatcher) waitsForProof(r *request, rt *route) bool {
 func (d *Dispatcher) endUnproven(r *request) {
 	switch covered, passed := d.progress(r.place); {
 	case r.place.onlyMarked:
-		d.giveUp(r, shardDown)
+		d.giveUp(r, d.shardDown())
 	case passed && !covered && d.mayBeLoggedAgain(r, d.tip.CutOf):
-		d.giveUp(r, shardDown)
+		d.giveUp(r, d.shardDown())
 	case passed && !covered:
 		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)

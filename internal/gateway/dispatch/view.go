@@ -23,6 +23,9 @@ type View struct {
 	carried carriedProofs
 	tallies tallies
 
+	// Crowded is set while the gateway refuses requests, or phones wait for their turn.
+	Crowded atomic.Bool
+
 	refusedAt      [proof.Subtrees]atomic.Int64 // an Instant: see ShardsRefuse
 	swampedAt      atomic.Int64                 // likewise
 	promptAt       atomic.Int64                 // an Instant: see Stuck

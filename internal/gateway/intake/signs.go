@@ -46,6 +46,7 @@ func (in *Intake) Observe(signs admission.Signs) {
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
 	in.view.Full.Store(in.controller.InSurge())
+	in.view.Crowded.Store(in.controller.Crowded())
 	admittedRate.Set(in.controller.Rate())
 }
 

@@ -46,6 +46,7 @@ type gateway struct {
 	used         float64 // core-seconds, by the last signs
 	unsentProofs int
 	outOfMemory  bool
+	lineUntil    time.Duration // when its line will have been served
 }
 
 func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
@@ -92,10 +93,11 @@ func (g *gateway) observe() {
 	g.outOfMemory = memory >= 1
 	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
-		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
+		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory, Line: max(g.lineUntil-g.Elapsed(), 0),
 		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(), Shards: g.view.ShardsWait(), InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Cores: g.m.cpu.capacity, Processor: g.takeProcessor(),
 	})
 	g.view.Full.Store(g.controller.InSurge())
+	g.view.Crowded.Store(g.controller.Crowded())
 	g.written = 0
 }
 

@@ -19,6 +19,7 @@ var gatewayScenarios = []Scenario{
 	{Name: "line-at-a-gateway", layout: Layout{Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms}, play: line(18_000)},
 	{Name: "line-at-a-shard", layout: Layout{ReplicaCores: 1, CertifyDelay: 1500 * ms}, play: line(18_000)},
 	{Name: "line-on-one-machine", layout: Layout{Gateways: 1, SharedCores: 4, CertifyDelay: 1500 * ms}, play: line(18_000)},
+	{Name: "line-beside-a-dead-shard", layout: Layout{Shards: 4, Gateways: 1, GatewayCores: 1, CertifyDelay: 1500 * ms}, play: lineBesideADeadShard},
 	{Name: "gateway-heavy-caller", layout: Layout{Gateways: 1, GatewayCores: 1}, play: heavyCaller},
 	{Name: "shard-heavy-caller", layout: Layout{ReplicaCores: 1}, play: heavyCaller},
 	{Name: "gateway-two-large-callers", layout: Layout{Gateways: 1, GatewayCores: 1}, play: twoLargeCallers},
@@ -128,9 +129,32 @@ func line(warm float64) func(*run) {
 	}
 }
 
+// lineBesideADeadShard freezes one shard of four in a sale. Its phones are called like any others, and then retry.
+func lineBesideADeadShard(r *run) {
+	const dead, shards = 3, 4
+	r.warmUp(traffic{spends: 18_000})
+	r.Run(2 * second)
+	r.offered.spends = r.capacity() / 10
+	r.callPhones(r.gateways[0], 0, new(admission.Group), r.Elapsed()+45*second)
+	before := r.wait("before", 15*second).after(10 * second)
+	r.each(r.Roster.Replicas(dead), func(m *machine) { m.freeze(true) })
+	down := r.wait("down", 30*second).after(10 * second)
+	rate := func(p phase) float64 {
+		return float64(len(p.waits(patientSpend, certified))) / (p.to - p.from).Seconds()
+	}
+	down.atLeast("% of their share that the other shards' phones get", 75, func() float64 {
+		return 100 * rate(down) / rate(before) * shards / (shards - 1)
+	})
+	down.atMost("terminals' p99 at those, s", 4, func() float64 {
+		waits := down.waits(newSpend, certified)
+		return quantile(waits, len(waits), 0.99)
+	})
+}
+
 // callPhones plays a waiting room that is never empty.
 func (r *run) callPhones(g *gateway, home int, maker *admission.Group, until time.Duration) {
 	const every, trip = 10 * ms, 200 * ms
+	g.lineUntil = until
 	var owed float64
 	var call func()
 	call = func() {
