@@ -26,7 +26,9 @@ func (c *Certifier) startChain() (err error) {
 		Submit: func(r roster.Request) { c.chain.Submit(r) },
 	})
 	cfg := c.cfg.Rosters
-	cfg.JudgesStep = c.repairs.Judge
+	if cfg.JudgesStep == nil {
+		cfg.JudgesStep = c.repairs.Judge
+	}
 	if approves := cfg.Approves; approves != nil {
 		cfg.Approves = func(now, next *roster.View) error {
 			if next.Entry().Link && !c.catchUp.done { // its folder may have an approval that only its peers know was withdrawn

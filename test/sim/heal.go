@@ -26,6 +26,7 @@ const (
 func (r *run) heal() {
 	r.endStorm()
 	r.awaitRecovery()
+	r.awaitRepairs()
 	healed, round := r.Elapsed(), r.rounds.number()
 	r.require("stalled", resumeLimit, func() string {
 		if r.rounds.issued <= round {

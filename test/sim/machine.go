@@ -57,6 +57,7 @@ type machine struct {
 	loss    *loss // until it has made up for what its disk lost
 	doubt   *doubt
 	word    []string // what its operator has told it to go on without, since it last lost its data
+	closed  bool     // its learner is about to take its place
 	rotten  bool     // it may hold damage that nothing has read yet
 	flips   int      // times that every page of a certifier has had a bit flipped
 	spoiled []string // files that have had an unreadable sector
@@ -79,6 +80,7 @@ type life struct {
 	floor     uint64                   // a round that every honest certifier knew when it started
 	owed      map[uint64]time.Duration // when it accepted each tag that it has not answered
 	attesters attesters
+	born      time.Duration
 	started   bool
 	outlived  bool // see watchedAgent
 	badSync   bool // one has failed
@@ -101,7 +103,7 @@ func (m *machine) certifies() bool { return m.id.Role == roster.Certifier }
 func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
-	l := &life{Loop: env.Loop, m: m, owed: map[uint64]time.Duration{}, attesters: attesters{}}
+	l := &life{Loop: env.Loop, m: m, born: m.run.Elapsed(), owed: map[uint64]time.Duration{}, attesters: attesters{}}
 	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
 	l.watchAgent(&env)
 	env.Install = m.run.publisher.installer(m.Node, env)
@@ -121,7 +123,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 func (m *machine) startLogic(env loop.Env, standing certifier.Standing) (rollback.Logic, error) {
 	if m.certifies() {
 		return certifier.Start(env, certifier.Config{
-			Rosters:  rosters.Config{Approves: m.approves()},
+			Rosters:  rosters.Config{Approves: m.approves(), JudgesStep: m.judgesSteps()},
 			Standing: standing, Tenure: m.tenure(), Checkers: m.approvedCheckers, Check: check.Config{Workers: 2},
 		})
 	}
@@ -166,6 +168,7 @@ func (l *life) Handle(from roster.Node, message any) {
 		}
 	}
 	l.m.run.noteReceived(l.m, message)
+	l.m.run.spares.noteHeard(l, from, message)
 	if l.m.replayer != nil {
 		l.m.replayer.hear(message)
 	}

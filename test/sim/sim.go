@@ -81,6 +81,7 @@ type run struct {
 	operator  *operator // nil outside its theme
 	archive   *archived // nil outside its theme
 	forkers   *forkers  // nil outside its theme
+	spares    *spares   // nil outside its themes
 	storm     storm
 	drain     drain
 	offers    offers

@@ -30,7 +30,7 @@ type laneKey struct {
 // Clone returns a deep copy of the packet's message.
 func (p *Packet) Clone() any {
 	head, bulk := encode(p.Message)
-	sender, _ := p.From.roster().Node(p.From.Name)
+	sender, _ := p.From.roster().Peer(p.From.Name)
 	return decode(sender, head, bulk)
 }
 
@@ -125,7 +125,7 @@ func (w *World) disconnect(dying *life) {
 			continue
 		}
 		to.life.After(w.Draw(w.Latency), func() {
-			if sender, ok := to.roster().Node(from.Name); ok {
+			if sender, ok := to.roster().Peer(from.Name); ok {
 				to.Handler.Handle(sender, &wire.Disconnected{})
 			}
 		})
@@ -136,8 +136,8 @@ func (w *World) reaches(from, to *Node) bool { return to.Up() && !w.cut[[2]strin
 
 // authenticate is mutual TLS: each end must hold the key in the other's roster.
 func authenticate(from *life, to *Node) (roster.Node, bool) {
-	sender, known := to.roster().Node(from.node.Name)
-	receiver, _ := from.node.roster().Node(to.Name)
+	sender, known := to.roster().Peer(from.node.Name)
+	receiver, _ := from.node.roster().Peer(to.Name)
 	if !known || to == from.node {
 		return sender, known
 	}
