@@ -41,6 +41,7 @@ groups:
       - alert: KeelstoneShardAtRisk
         # The best-informed gateway counts, since one that is cut off hears no replica.
         # A replica that a change has just started, and that is still copying, is no reason to wake anyone.
+        # Nor is one that most seats expect to replace by themselves.
         expr: |
           max by (network, shard) (last_over_time(keelstone_gateway_spare_replicas[30s])) == 0
           unless on (network, shard) (
@@ -48,11 +49,34 @@ groups:
             unless on (network, node) (time() - process_start_time_seconds > 3600)
             and on (network) changes(keelstone_roster_version[1h]) > 0
           )
+          unless on (network, shard) sum by (network, shard) (last_over_time(keelstone_certifier_shard_mending[30s])) >= 5
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no replica to spare."
           runbook: docs/runbook.md#keelstoneshardatrisk
+      - alert: KeelstoneReplicaRepaired
+        # The median, since two seats may lie. It outlasts the repair, which may be over before anyone looks.
+        expr: quantile by (network) (0.5, max_over_time(keelstone_certifier_repairs[1h]) + increase(keelstone_certifier_repairs_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The seats are replacing a silent replica, or have done so in the last hour."
+          runbook: docs/runbook.md#keelstonereplicarepaired
+      - alert: KeelstoneRepairStuck
+        expr: |
+          quantile by (network) (0.5, min_over_time(keelstone_certifier_repairs_blocked[5m])) > 0
+          or quantile by (network) (0.5, min_over_time(keelstone_certifier_repairs[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A silent replica cannot be replaced, or its repair has taken an hour."
+          runbook: docs/runbook.md#keelstonerepairstuck
+      - alert: KeelstoneNoSpare
+        expr: quantile by (network) (0.5, keelstone_certifier_shards_without_spare) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have a replica whose place no machine could take."
+          runbook: docs/runbook.md#keelstonenospare
       - alert: KeelstoneSlowSeat
         expr: quantile by (network, seat) (0.5, last_over_time(keelstone_aggregator_seat_reply_seconds[30s])) > 0.25 < 10
         for: 2m

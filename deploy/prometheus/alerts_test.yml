@@ -373,3 +373,32 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelstoneNewHost",host="b"}', value: 1}
           - {labels: '{alertname="KeelstoneMachineProblem"}', value: 1}
+
+  - name: a repair gets a ticket, and wakes somebody only if it is stuck
+    interval: 15s
+    input_series:
+      - {series: 'keelstone_gateway_spare_replicas{network="mending",shard="0"}', values: 1x40 0x40}
+      - {series: 'keelstone_gateway_spare_replicas{network="stuck",shard="0"}', values: 1x40 0x40}
+      - {series: 'keelstone_certifier_shard_mending{network="mending",shard="0",node="0"}', values: 0x40 1x40}
+      - {series: 'keelstone_certifier_shard_mending{network="mending",shard="0",node="1"}', values: 0x40 1x40}
+      - {series: 'keelstone_certifier_shard_mending{network="mending",shard="0",node="2"}', values: 0x40 1x40}
+      - {series: 'keelstone_certifier_shard_mending{network="mending",shard="0",node="3"}', values: 0x40 1x40}
+      - {series: 'keelstone_certifier_shard_mending{network="mending",shard="0",node="4"}', values: 0x40 1x40}
+      - {series: 'keelstone_certifier_shard_mending{network="stuck",shard="0",node="liar"}', values: 1x80}
+      - {series: 'keelstone_certifier_repairs{network="mending"}', values: 0x60 1x20}
+      - {series: 'keelstone_certifier_repairs_total{network="mending"}', values: 0x80}
+      - {series: 'keelstone_certifier_repairs{network="quick"}', values: 0x80}
+      - {series: 'keelstone_certifier_repairs_total{network="quick"}', values: 0x40 1x40}
+      - {series: 'keelstone_certifier_repairs_blocked{network="mending"}', values: 0x76 1x4}
+      - {series: 'keelstone_certifier_repairs_blocked{network="stuck"}', values: 0x50 1x30}
+      - {series: 'keelstone_certifier_shards_without_spare{network="stuck"}', values: 2x80}
+      - {series: 'keelstone_certifier_shards_without_spare{network="mending"}', values: 0x60 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, network) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneReplicaRepaired",network="mending"}', value: 1}
+          - {labels: '{alertname="KeelstoneReplicaRepaired",network="quick"}', value: 1}
+          - {labels: '{alertname="KeelstoneShardAtRisk",network="stuck"}', value: 1}
+          - {labels: '{alertname="KeelstoneRepairStuck",network="stuck"}', value: 1}
+          - {labels: '{alertname="KeelstoneNoSpare",network="stuck"}', value: 1}

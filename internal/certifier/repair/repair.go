@@ -99,8 +99,13 @@ func (s *Seat) follow() {
 	}
 	for shard, c := range s.copies {
 		for _, l := range was.LearnersOf(shard) {
-			if _, kept := is.ByKey(l.Key); !kept && s.isStuck(c, l) {
+			switch now, kept := is.ByKey(l.Key); {
+			case !kept && s.isStuck(c, l):
+				s.env.Log.Warn("a learner has failed, and is given up", "learner", l.Name, "machine", l.On)
 				s.spares.noteFailure(l.On)
+			case now.Role == roster.Aggregator && !was.Planned(shard, l.Index):
+				s.env.Log.Warn("a spare has taken a silent replica's place", "replica", now.Name, "machine", l.On)
+				repaired.Inc()
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,11 +25,16 @@ func gauge(name, help string) prometheus.Gauge {
 }
 
 var (
-	repairsGauge   = gauge("repairs", "Replicas that have been silent for --repair-after, and have no successor yet.")
+	repairsGauge   = gauge("repairs", "Replicas that have been silent for --repair-after, and have no successor yet. Zero if no machine has joined.")
 	blockedGauge   = gauge("repairs_blocked", "Those of them that wait for a spare, for the archive, or for the only copy of a spend.")
 	learnersGauge  = gauge("learners", "Learners in the roster, for repairs and for planned changes.")
 	sparelessGauge = gauge("shards_without_spare", "Shards with a replica whose place no machine could take now. Zero if no machine has joined.")
-	stepsGauge     = gauge("roster_steps", "Steps that the seats have taken since the operator last signed a roster.")
+	mendingGauge   = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "keelstone_certifier_shard_mending", Help: "1 if the shard has a silent replica, and nothing keeps a spare from taking its place in time.",
+	}, []string{"shard"})
+	repaired = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "keelstone_certifier_repairs_total", Help: "Silent replicas whose places spares have taken.",
+	})
 )
 
 // Report is for the seat's status.
@@ -41,30 +47,41 @@ func (s *Seat) review() {
 	}
 	s.reviewAt, s.reviewed = now+reviewEvery, s.roster
 	var report wire.Repairs
-	var repairs, blocked int
+	var repairs, blocked float64
 	for _, shard := range s.roster.Shards() {
+		var silent, stuck bool
 		for index := range s.roster.DesiredReplicas(shard) {
 			holder, _ := s.roster.Node(roster.AggregatorName(shard, index))
 			stage := s.stage(shard, index, holder)
 			if stage != 0 && len(report.Places) < maxPlaces {
 				report.Places = append(report.Places, wire.Repair{Shard: shard, Index: uint8(index), Stage: stage, Silent: s.presence.silentFor(holder)})
 			}
-			if s.presence.silent(holder) {
-				if repairs++; stage == wire.AwaitsSpare || stage == wire.AwaitsOnlyCopy || stage == wire.AwaitsArchive {
-					blocked++
-				}
+			if s.presence.silentFor(holder) <= lately {
+				continue
+			}
+			held := stage == wire.AwaitsSpare || stage == wire.AwaitsOnlyCopy || stage == wire.AwaitsArchive
+			silent, stuck = true, stuck || held || stage == wire.AwaitsSilence && len(s.fitSpares(shard, index)) == 0
+			if s.presence.silent(holder) && len(s.roster.Machines) > 0 {
+				repairs, blocked = repairs+1, blocked+count(held)
 			}
 		}
+		mendingGauge.WithLabelValues(strconv.Itoa(int(shard))).Set(count(silent && !stuck))
 		if s.spareless(shard) {
 			report.Spareless = append(report.Spareless, shard)
 		}
 	}
 	s.report = report
-	repairsGauge.Set(float64(repairs))
-	blockedGauge.Set(float64(blocked))
+	repairsGauge.Set(repairs)
+	blockedGauge.Set(blocked)
 	learnersGauge.Set(float64(len(s.roster.Learners())))
 	sparelessGauge.Set(float64(len(report.Spareless)))
-	stepsGauge.Set(float64(s.roster.Steps))
+}
+
+func count(yes bool) float64 {
+	if yes {
+		return 1
+	}
+	return 0
 }
 
 // stage is zero for a place that needs nothing.

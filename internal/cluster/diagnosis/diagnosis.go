@@ -8,6 +8,7 @@
 //	own.go       what a node has measured of itself, or says that it waits for
 //	seats.go     what replicas and seats have found false or late in each other's work
 //	links.go     what nodes have measured of each other
+//	repairs.go   replicas that the seats are replacing, and spares
 //	service.go   refusals, late rounds and the archive, unless a cause has been found
 //
 // margins.go then counts what is left, which decides how bad each problem is.
@@ -92,13 +93,14 @@ type Diagnosis struct {
 type examination struct {
 	Facts
 	Diagnosis
-	servers []roster.Node
-	hidden  map[string]bool // nodes that others hear, and this gateway does not
+	servers  []roster.Node
+	hidden   map[string]bool // nodes that others hear, and this gateway does not
+	promised []int           // the problems whose advice says that a spare will come
 }
 
 // Diagnose finds the problems.
 func Diagnose(f Facts) Diagnosis {
-	e := &examination{f, Diagnosis{roster: f.Roster, reports: f.Reports, harm: map[string]harm{}}, f.Roster.Servers(), map[string]bool{}}
+	e := &examination{f, Diagnosis{roster: f.Roster, reports: f.Reports, harm: map[string]harm{}}, f.Roster.Servers(), map[string]bool{}, nil}
 	if len(e.Shards) == 0 { // it has heard of no round
 		e.Shards = f.Roster.Shards()
 	}
@@ -114,6 +116,7 @@ func Diagnose(f Facts) Diagnosis {
 	e.countMargins()
 	if inTouch {
 		e.weigh()
+		e.findRepairs()
 		e.findService()
 	}
 	slices.SortStableFunc(e.Problems, func(a, b Problem) int {

@@ -25,6 +25,9 @@ const (
 	NodeHeld          Kind = "node_held"
 	SeatFalse         Kind = "seat_false"
 	ReplicaFalse      Kind = "replica_false"
+	RepairBlocked     Kind = "repair_blocked"
+	Repairing         Kind = "repairing"
+	NoSpare           Kind = "no_spare"
 	DiskSlow          Kind = "disk_slow"
 	NodeStarved       Kind = "node_starved"
 	SiteSlow          Kind = "site_slow"
@@ -81,6 +84,9 @@ var kinds = []listing{
 	{LinkCut, unharmed, "Check the routes and firewalls between them, both ways."},
 	{LinkSlow, unharmed, "Check the path between them for delay, loss and other traffic."},
 	{NodeUnready, disabled, "Wait while it makes progress. Otherwise its log says why it cannot."},
+	{RepairBlocked, unharmed, "Look at what it waits for."},
+	{Repairing, unharmed, "Nothing: the seats see to it. Afterwards, mend the machine or let another join."},
+	{NoSpare, unharmed, "Bring a machine back, or let another join with `keelstone machine add`."},
 	{ClockSkew, unharmed, "Mend time synchronisation on its machine."},
 	{RoundsPaused, unharmed, "If the network has just started, wait. Otherwise look for `the attempt failed` in the sequencer's log."},
 	{RoundsLate, unharmed, "Look for `the attempt failed` in the sequencer's log. Restart it, and another replica takes over."},

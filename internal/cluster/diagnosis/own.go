@@ -115,6 +115,8 @@ func (e *examination) findUnready() {
 		}
 		p := Problem{Kind: NodeUnready, Nodes: []string{n.Name}, Cause: n.Name + " is up, but has not caught up."}
 		switch isReplica := n.Role == roster.Aggregator; {
+		case n.Role == roster.Learner: // it is meant to be behind
+			continue
 		case isReplica && !slices.Contains(e.Shards, n.Shard): // a split has yet to make it
 			continue
 		case n.Role == roster.Checker && r.Duty == wire.Unapproved:
