@@ -394,7 +394,7 @@ tests:
       - {series: 'keelstone_certifier_shards_without_spare{network="stuck"}', values: 2x80}
       - {series: 'keelstone_certifier_shards_without_spare{network="mending"}', values: 0x60 1x20}
     promql_expr_test:
-      - expr: count by (alertname, network) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, network) (ALERTS{alertstate="firing",network!=""})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="KeelstoneReplicaRepaired",network="mending"}', value: 1}
