@@ -71,6 +71,7 @@ var steps = map[string]step{
 	"move":        {"move a follower, which copies the leaves of -crowded", move},
 	"far-move":    {"the same, across a round trip of 30 ms; needs --sites, and -tags faults", farMove},
 	"loaded-move": {"load, while a follower moves", loadedMove},
+	"repair":      {"load, while a destroyed follower is replaced unattended; needs --spares and --repair-after", repair},
 	"double":      {"load, while one command doubles the shards", double},
 	"restart":     {"stop every node, and start them again", restart},
 	"fill":        {"load until spends are refused as full; needs --memory-cap", fill},

@@ -248,7 +248,7 @@ func (s *spares) endLearner(p *pupil) {
 		m.heldDown--
 	}
 	for _, l := range p.opened {
-		l.Release()
+		_ = l.Close() // its disk has lost power, or been given to its heir
 	}
 	s.learners = slices.DeleteFunc(slices.Clone(s.learners), func(other *pupil) bool { return other == p })
 }
