@@ -191,7 +191,7 @@ func (r *run) checkRuns(certified []chain.Block) error {
 			}
 		}
 	}
-	if gaps > 0 && (r.inTheme(LossyArchives) || r.inTheme(Prunes)) {
+	if gaps > 0 && (r.inTheme(LossyArchives) || r.inTheme(Prunes) || r.spares != nil && r.spares.lossless) {
 		return fmt.Errorf("it has %d gaps, and no replica lost its disk", gaps)
 	}
 	r.result.Counts["seen/archive-gaps"] += gaps

@@ -307,14 +307,17 @@ func (s *spares) promoteLate() {
 	})
 }
 
-// strandUnarchived leaves the log of some certified spends on one replica while the archive is down, and then asks that one to leave.
+// strandUnarchived drains every replica of a shard while the archive is down. The last has the only log of some certified spends.
 func (s *spares) strandUnarchived() {
 	s.castOf(func(leader, second, third *machine) {
 		const outage = 24 * time.Second
 		s.injected("archive-down", outage)
 		s.archive.SetDown(true)
 		s.lasting(outage, func() { s.archive.SetDown(false) })
-		s.later(3*time.Second, func() { s.drainOf(oneOf(s.Rand(), leader, second, third)) })
+		s.lossless = true
+		for _, m := range []*machine{leader, second, third} {
+			s.later(3*time.Second, func() { s.drainOf(m) })
+		}
 	})
 }
 

@@ -29,6 +29,7 @@ type spares struct {
 	// destroyed has the replicas that will never be back.
 	destroyed []*machine
 	promoted  int
+	lossless bool // no disk is lost, so the archive may have no gap
 }
 
 // wish changes a draft as the operator wants, and reports false if nothing needs to change.
