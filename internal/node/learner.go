@@ -12,11 +12,7 @@ func (u ungated) Logic() loop.Handler { return u.Learner }
 func (ungated) Held() string          { return "" }
 
 func (n *node) startLearner(env loop.Env) (gate, error) {
-	leaves, err := n.genesisLeaves()
-	if err != nil {
-		return nil, err
-	}
-	l, err := learner.Start(env, learner.Config{Genesis: n.folder.Genesis, Leaves: leaves, MemoryCap: int64(n.settings.MemoryCap), Log: n.logConfig()})
+	l, err := learner.Start(env, learner.Config{Genesis: n.folder.Genesis, MemoryCap: int64(n.settings.MemoryCap), Log: n.logConfig()})
 	return ungated{l}, err
 }
 

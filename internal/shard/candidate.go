@@ -23,7 +23,7 @@ func (h candidateHost) Fit() bool {
 	r, known := h.r, h.r.rounds
 	hung := known.StoringFor() > rounds.MaxLagTime(r.env.Network) // it then hears of no round either
 	informed := known.Polled() && !known.HeldUp() && !hung && !known.Latest().Thin()
-	return informed && !r.leaving
+	return informed && !r.leaving && !r.closed()
 }
 
 func (h candidateHost) Outdated() bool { return h.r.cfg.Outdated != nil && h.r.cfg.Outdated() != "" }

@@ -28,6 +28,9 @@ func (r *Replica) pulse() {
 	if r.term != nil {
 		r.term.proposer.NoteLaggards()
 	}
+	if r.closed() { // the seats are about to stop hearing it
+		r.candidate.Leave()
+	}
 	r.routes.Ask()
 	for _, name := range r.reach.Pulse(r.needs()) {
 		r.env.Send(name, &wire.Probe{Sent: now})

@@ -83,6 +83,7 @@ type run struct {
 	forkers   *forkers  // nil outside its theme
 	spares    *spares   // nil outside its themes
 	storm     storm
+	stormEnds bool // before its time
 	drain     drain
 	offers    offers
 	loot      loot
@@ -119,7 +120,7 @@ func play(seed uint64, p plan, log io.Writer, messages bool) (result Result) {
 	r.startStorm()
 	r.startOperator()
 	r.dice = nil
-	r.wait(r.plan.stormTime, func() bool { return false })
+	r.wait(r.plan.stormTime, func() bool { return r.stormEnds })
 	if r.plan.mode != twoFaced && !r.inTheme(OutdatedOperators) {
 		r.heal()
 		r.checkArchive()

@@ -29,7 +29,7 @@ type spares struct {
 	// destroyed has the replicas that will never be back.
 	destroyed []*machine
 	promoted  int
-	lossless bool // no disk is lost, so the archive may have no gap
+	lossless  bool // no disk is lost, so the archive may have no gap
 }
 
 // wish changes a draft as the operator wants, and reports false if nothing needs to change.
@@ -180,15 +180,12 @@ func (s *spares) follow(was *roster.Roster, v *roster.View) {
 func (s *spares) addLearner(id roster.Node, v *roster.View) {
 	p := &pupil{id: id, stolen: slices.ContainsFunc(s.hosts, func(h *host) bool { return h.stolen && h.machine.Name == id.On })}
 	s.Keys[id.Name] = s.keys[proof.PublicKey(id.Key)]
-	plan, leaves := &s.plan, s.Chance(0.5)
+	plan := &s.plan
 	p.Node = s.AddStopped(id.Name, func(env loop.Env) (loop.Handler, error) {
 		if p.stolen {
 			return boast(env), nil
 		}
 		cfg := learner.Config{Genesis: s.Genesis, Store: plan.store, MinOutline: plan.minOutline, Log: plan.log, OpenBucket: s.openBucket}
-		if _, founding := s.Genesis.Cut.Of(id.Shard); leaves && founding {
-			cfg.Leaves = plan.genesis
-		}
 		l, err := learner.Start(env, cfg)
 		if err == nil {
 			p.opened = append(p.opened, l)

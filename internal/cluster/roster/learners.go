@@ -56,3 +56,18 @@ func (r *Roster) checkLearners() error {
 	}
 	return nil
 }
+
+// LeaverInTurn moves, among the named node's sources, the replica that it is to succeed, if it is a learner. One that the operator has
+// asked to leave comes first, as its shard can best spare it, unless only another is in the learner's site. A silent one comes last.
+func (r *Roster) LeaverInTurn(name string, sources []Node) []Node {
+	self, _ := r.Node(name)
+	at := slices.IndexFunc(sources, func(n Node) bool { return self.Role == Learner && n.Name == self.Place() })
+	switch others := Except(sources, self.Place()); {
+	case at < 0:
+		return sources
+	case r.Planned(self.Shard, self.Index) && (self.Near(sources[at]) || !self.Near(sources[0])):
+		return slices.Insert(others, 0, sources[at])
+	default:
+		return append(others, sources[at])
+	}
+}

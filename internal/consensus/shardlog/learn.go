@@ -66,7 +66,7 @@ func (l *Log) source() roster.Node {
 	if at := slices.IndexFunc(replicas, func(n roster.Node) bool { return n.Name == l.learning.leader }); at >= 0 {
 		replicas = append(roster.Except(replicas, l.learning.leader), replicas[at])
 	}
-	return replicas[l.learning.turn%len(replicas)]
+	return l.roster.LeaverInTurn(l.env.Name, replicas)[l.learning.turn%len(replicas)]
 }
 
 func (l *Log) tickLearner() {

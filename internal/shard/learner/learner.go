@@ -22,16 +22,15 @@ import (
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/split"
 	"keelstone.example/keelstone/internal/store/archive"
-	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
-// Config is those of a replica's settings that a learner needs: see shard.Config.
+// Config is those of a replica's settings that a learner needs: see shard.Config. It takes
+// even the genesis leaves from a replica, which is quicker than to load a tree twice.
 type Config struct {
 	Genesis    chain.Block
-	Leaves     genesis.Source
 	OpenBucket archive.Opener
 	MemoryCap  int64
 	Store      leafstore.Options
@@ -86,7 +85,7 @@ func Start(env loop.Env, cfg Config) (*Learner, error) {
 	l.log.Release() // the seats see to it that a replica which stays has what the archive lacks
 	l.backfill = backfill.New(env, backfill.Config{Shard: l.shard, Rounds: l.rounds, Open: cfg.OpenBucket})
 	l.loader = load.New(env, load.Config{
-		Shard: l.shard, Log: l.log, Rounds: l.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Open: cfg.OpenBucket, Host: host{l},
+		Shard: l.shard, Log: l.log, Rounds: l.rounds, Store: cfg.Store, Open: cfg.OpenBucket, Host: host{l},
 	})
 	l.loader.Start()
 	loop.Every(env, flow.Tick, l.tick)

@@ -104,7 +104,7 @@ func (f *Fetcher) Progress() *Progress {
 // Otherwise the leader comes last, as spends wait for its cores and its link.
 func (f *Fetcher) sources() []roster.Node {
 	nodes := f.env.Roster()
-	peers := f.inOrder(roster.Except(nodes.Replicas(f.shard), f.env.Name))
+	peers := nodes.LeaverInTurn(f.env.Name, f.inOrder(roster.Except(nodes.Replicas(f.shard), f.env.Name)))
 	origin, wasSplit := nodes.Origin(f.shard)
 	parents := f.inOrder(nodes.Replicas(origin.Parent))
 	// The old shard is the first to have the rounds that no log of ours is in.

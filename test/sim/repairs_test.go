@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/test/quick"
+)
+
+// Each victim is destroyed as soon as its predecessor's successor is ready. All the checks then run on what is left.
+func TestAHundredRepairsOfOneShardLeaveTheNetworkAsGoodAsNew(t *testing.T) {
+	repairs := quick.AtMost(3, 100)
+	p := newPlan(Repairs + 1)
+	p.shards, p.sendGap, p.suspects, p.replayers, p.crowdAt = 1, time.Second, 0, 0, 0
+	var size [2]int // of the roster, half way and at the end
+	p.planRepairs(rolling, func(s *spares) {
+		var next func()
+		next = func() {
+			if size[1] = len(s.counted().Signed); s.promoted == repairs/2 {
+				size[0] = size[1]
+			}
+			if s.promoted == repairs {
+				s.stormEnds = true
+				return
+			}
+			done := s.promoted + 1
+			s.destroy(s.anyReplica())
+			s.once(func() bool { return s.promoted == done && s.unready() == "" }, next)
+		}
+		next()
+	})
+	p.replicas, p.sequencerReplicas, p.stormTime = 3, 3, time.Duration(repairs)*12*time.Second
+	result := play(Repairs+1, p, nil, false)
+	if result.Check != "" {
+		t.Fatalf("%s: %s", result.Check, result.Detail)
+	}
+	if got := fmt.Sprint(result.Counts["seen/learners"], result.Counts["seen/promotions"]); got != fmt.Sprint(repairs, repairs) {
+		t.Errorf("%d losses had these learners and promotions: %s", repairs, got)
+	}
+	if repairs > 6*roster.KeptKeys && size[1] > size[0]+size[0]/50 {
+		t.Errorf("the roster has grown from %d to %d bytes", size[0], size[1])
+	}
+	t.Logf("%d simulated seconds; the roster has %d bytes", result.Counts["seen/simulated-seconds"], size[1])
+}
