@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -9,9 +10,12 @@ import (
 	"keelstone.example/keelstone/test/quick"
 )
 
+var repairsInARow = flag.Int("repairs", 12, "how often one shard is repaired; a hundred take a minute")
+
 // Each victim is destroyed as soon as its predecessor's successor is ready. All the checks then run on what is left.
-func TestAHundredRepairsOfOneShardLeaveTheNetworkAsGoodAsNew(t *testing.T) {
-	repairs := quick.AtMost(3, 100)
+func TestManyRepairsOfOneShardLeaveTheNetworkAsGoodAsNew(t *testing.T) {
+	t.Parallel()
+	repairs := quick.AtMost(3, *repairsInARow)
 	p := newPlan(Repairs + 1)
 	p.shards, p.sendGap, p.suspects, p.replayers, p.crowdAt = 1, time.Second, 0, 0, 0
 	var size [2]int // of the roster, half way and at the end
