@@ -209,10 +209,15 @@ func (c *call) checkProof(reply dispatch.Reply) {
 	}
 }
 
-// shardIsLed reports whether the gateway has just heard a leader of the state's shard. With none, its replicas may be stuck at an old round.
+// leaderGap without a word from any leader leaves a shard with none.
+const leaderGap = 4 * time.Second
+
+// shardIsLed reports whether the gateway has heard a leader of the state's shard for as long as the client has waited.
+// With none, its replicas may be stuck at an old round. One that was asked then may answer just after a leader is heard.
 func (c *call) shardIsLed() bool {
 	h := c.host
-	return h.run.Elapsed()-h.ledAt[h.view.Chain.Tip().Cut.Owner(c.order.ID[0]).Shard] < 4*time.Second
+	shard := h.view.Chain.Tip().Cut.Owner(c.order.ID[0]).Shard
+	return h.run.Elapsed()-h.ledAt[shard] < leaderGap && h.ledSince[shard] <= c.order.Born
 }
 
 // checkOverdue is called now and then while the client waits.

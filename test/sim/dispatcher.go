@@ -35,11 +35,12 @@ type dispatchHost struct {
 	cutSince []time.Duration          // by round: when the gateway learnt of it, or of a later one
 	applied  map[string]uint64        // the round in each replica's last status
 	ledAt    map[uint16]time.Duration // when a leader of each shard last sent one
+	ledSince map[uint16]time.Duration // when one first did after a leaderGap
 }
 
 func startDispatcher(r *run, env loop.Env) *dispatchHost {
 	h := &dispatchHost{run: r, env: env, timing: dispatch.TimingFor(r.plan.roundLength), realTags: map[uint64]uint64{}, applied: map[string]uint64{}}
-	h.ledAt = map[uint16]time.Duration{}
+	h.ledAt, h.ledSince = map[uint16]time.Duration{}, map[uint16]time.Duration{}
 	var err error
 	h.view, err = dispatch.NewView(r.Network, r.Shape, h, env.Log)
 	if err != nil {
@@ -143,6 +144,9 @@ func (h *dispatchHost) handle(from roster.Node, message any) {
 		}
 		h.applied[from.Name] = status.Round
 		if status.Leader {
+			if h.run.Elapsed()-h.ledAt[from.Shard] >= leaderGap {
+				h.ledSince[from.Shard] = h.run.Elapsed()
+			}
 			h.ledAt[from.Shard] = h.run.Elapsed()
 		}
 	}
