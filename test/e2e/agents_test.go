@@ -137,8 +137,9 @@ func TestTheOperatorWorksWithAKeyInAnAgent(t *testing.T) {
 		n.wantError("has served in this network", append(rotate, "--key", file)...)
 		public := n.ask(exitDone, "keygen", "--out", next).text("public_key")
 		second := n.moveToAgent(next)
+		first.Stop() // a rotation also replaces a key that is lost
+		n.wantError("name its successor with --key", rotate...)
 		n.ask(exitDone, append(rotate, "--key", next)...).is("public_key", public)
-		first.Stop()
 		n.change("split", "--shard", "0")
 		n.spend(exitDone, "another", "bob")
 

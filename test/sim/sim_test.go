@@ -79,6 +79,8 @@ var regressions = map[uint64]string{
 	63000000123:        "a leader went on offering a split that was called off, and accepted spends expired",
 	63000000695:        "the same offer stopped all rounds for 20 s",
 
+	Agents + 264: "a seat took the signatures of one height's votes for the next height's",
+
 	4101947: "the checker did not count receipts from a leader that died before its answers",
 }
 

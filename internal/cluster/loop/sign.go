@@ -20,8 +20,8 @@ type Signer interface {
 	PublicKey() proof.PublicKey
 	// Sign gives done a signature for each statement, or nil if it could not. Askers other than Vote take turns.
 	//
-	// With a key in memory, done runs before Sign returns. Otherwise it may run seconds later,
-	// so it must check again that the signatures may leave.
+	// With a key in memory, done runs before Sign returns. Otherwise it runs afterwards, perhaps
+	// by seconds, so it must check again that the signatures may leave.
 	Sign(asker string, done func([]proof.Signature), statements ...[]byte)
 	// Delegate returns a key in memory, which a licence may name. It is nil if the seat's own key is in memory.
 	Delegate() ed25519.PrivateKey
@@ -99,31 +99,31 @@ func (inMemory) Health() SignerHealth { return SignerHealth{} }
 
 // Awaited holds signatures for logic that works out afresh, at each step, what it may sign. Such logic gets
 // none for a statement that it no longer asks about, so it needs no other check of one that comes late.
-type Awaited struct {
+// It may be reset to its zero value at any time.
+type Awaited struct{ last *awaited }
+
+type awaited struct {
 	statements [][]byte
 	signatures []proof.Signature
-	asked      uint64 // counts the requests, so that only the last is heeded
 }
 
 // Get returns the statements' signatures if it has them, as it always does with a key in memory. Otherwise
 // it returns nil, has them made, and calls wake once they are. After a failure the next call asks again.
 func (a *Awaited) Get(env Env, asker string, wake func(), statements ...[]byte) []proof.Signature {
-	if a.statements != nil && slices.EqualFunc(a.statements, statements, bytes.Equal) {
-		return a.signatures
+	if a.last != nil && slices.EqualFunc(a.last.statements, statements, bytes.Equal) {
+		return a.last.signatures
 	}
-	*a = Awaited{statements: statements, asked: a.asked + 1}
-	asked, late := a.asked, false
+	request, late := &awaited{statements: statements}, false
+	a.last = request
 	env.Sign(asker, func(signatures []proof.Signature) {
-		switch {
-		case a.asked != asked:
+		switch request.signatures = signatures; {
+		case a.last != request:
 		case signatures == nil:
-			a.statements = nil
-		default:
-			if a.signatures = signatures; late && wake != nil {
-				wake()
-			}
+			a.last = nil
+		case late && wake != nil:
+			wake()
 		}
 	}, statements...)
 	late = true
-	return a.signatures
+	return request.signatures
 }

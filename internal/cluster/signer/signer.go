@@ -53,8 +53,9 @@ type Queue struct {
 
 	lines   []*line
 	waiting map[string][]*request
-	turns   []string // the askers that wait, other than loop.Vote; the next is first
-	voting  bool     // a line has a vote
+	turns   []string   // the askers that wait, other than loop.Vote; the next is first
+	ended   []*request // whose askers are yet to be told
+	voting  bool       // a line has a vote
 	cost    time.Duration
 
 	recent, older map[proof.Hash]proof.Signature
@@ -133,17 +134,28 @@ func (q *Queue) Sign(asker string, done func([]proof.Signature), statements ...[
 		q.waiting[asker] = append(queue, r)
 	} else {
 		q.waiting[asker] = append(queue[1:], r)
-		queue[0].drop()
+		q.drop(queue[0])
 	}
-	q.pump()
+	if q.pump(); len(q.ended) > 0 {
+		q.env.After(0, q.deliver)
+	}
 }
 
-func (r *request) drop() {
+// deliver tells the askers. It never runs inside Sign, whose caller may be in the middle of anything.
+func (q *Queue) deliver() {
+	for len(q.ended) > 0 {
+		r := q.ended[0]
+		q.ended = q.ended[1:]
+		r.done(r.signatures)
+	}
+}
+
+func (q *Queue) drop(r *request) {
 	dropped.WithLabelValues(r.kind()).Inc()
-	r.done(nil)
+	r.signatures, q.ended = nil, append(q.ended, r)
 }
 
-// pump begins all that may begin. It looks afresh after each, as a done may have asked for more.
+// pump begins all that may begin.
 func (q *Queue) pump() {
 	for {
 		l, ready := q.nextLine()
@@ -151,7 +163,7 @@ func (q *Queue) pump() {
 			return
 		}
 		if r := q.take(); l == nil {
-			r.drop()
+			q.drop(r)
 		} else {
 			q.proceed(l, r)
 		}
@@ -204,7 +216,7 @@ func (q *Queue) proceed(l *line, r *request) {
 		r.signatures = append(r.signatures, signature)
 	}
 	waited.WithLabelValues(r.kind()).Observe((q.env.Elapsed() - r.madeAt).Seconds())
-	r.done(r.signatures)
+	q.ended = append(q.ended, r)
 }
 
 // assign gives a line a request, or none, and returns the one that it had.
@@ -231,6 +243,7 @@ func (q *Queue) begin(l *line, statement []byte) {
 			}
 		}
 		q.pump()
+		q.deliver()
 	})
 }
 
@@ -261,7 +274,7 @@ func (q *Queue) fail(l *line, trouble string) {
 	l.trouble = trouble
 	q.measure()
 	if r := q.assign(l, nil); r != nil {
-		r.drop()
+		q.drop(r)
 	}
 }
 
@@ -275,6 +288,7 @@ func (q *Queue) tick() {
 		}
 	}
 	q.pump()
+	q.deliver()
 }
 
 func (q *Queue) recall(statement []byte) (proof.Signature, bool) {

@@ -134,3 +134,31 @@ func TestAWarrantIsGoodForOneSeatAndGeneration(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsAnsweredInsideSign(t *testing.T) {
+	r := newRig(t)
+	r.ask(loop.Vote, "a")
+	r.want(&r.ended, "a")
+	if r.ask(loop.Vote, "a"); r.ended != nil {
+		t.Fatal("a remembered signature came at once")
+	}
+	r.want(&r.ended, "a")
+}
+
+func TestAnAwaitedSignatureIsNeverAnEarlierStatements(t *testing.T) {
+	r := newRig(t)
+	var awaited loop.Awaited
+	env, woken := loop.Env{Agent: r.Queue}, 0
+	get := func(statement string) []proof.Signature {
+		return awaited.Get(env, loop.Vote, func() { woken++ }, []byte(statement))
+	}
+	get("old")
+	awaited = loop.Awaited{}
+	get("new")
+	if r.Run(each); get("new") != nil || woken != 0 {
+		t.Fatal("it has taken the earlier signature")
+	}
+	if r.Run(each); woken != 1 || !r.PublicKey().Verify([]byte("new"), get("new")[0]) {
+		t.Fatal("it lacks the later one")
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/signing"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -34,7 +35,10 @@ func (h *Home) read() (err error) {
 	if h.Folder, err = config.Load(filepath.Join(h.Root, roster.OperatorName)); err != nil {
 		return err
 	}
-	if h.Signer, h.noKey = h.Folder.Signer(); h.noKey != nil {
+	if h.Signer, h.noKey = h.Folder.Signer(); h.noKey == nil {
+		_, h.noKey = signing.Secret(h.Signer) // which shows that an agent still has it
+	}
+	if h.noKey != nil {
 		h.Signer = config.NewKey()
 	}
 	return nil

@@ -143,7 +143,8 @@ func checkNewKey(o *operator.Operator, key crypto.Signer) error {
 // stageKeys makes the new keys, but for one that is given, and commits to them with one rename.
 func stageKeys(o *operator.Operator, key crypto.Signer) error {
 	if key == nil {
-		if _, inAgent := o.Signer.(*keyagent.Key); inAgent {
+		present, _ := o.Folder.Signer() // it may be lost
+		if _, inAgent := present.(*keyagent.Key); inAgent {
 			return errors.New("the operator's key is in an agent, so name its successor with --key: `keelstone key link` writes that file")
 		}
 		key = config.NewKey()
