@@ -4,7 +4,7 @@ package hashbatch
 
 import (
 	"encoding/binary"
-	"slices"
+	"sync"
 
 	"golang.org/x/sys/cpu"
 
@@ -23,28 +23,41 @@ func hasSHA() bool
 //go:noescape
 func messages2(firstOut, secondOut *proof.Hash, first, second *byte, blocks uint64)
 
+//go:noescape
+func pairs2(hashes *proof.Hash, jobs *pair, twos uint64, tag uint32, schedules *[256][64]uint32)
+
+// schedule writes the words of a block's 64 rounds, with their constants added.
+//
+//go:noescape
+func schedule(out *[64]uint32, block *[blockSize]byte)
+
+// lastBlocks has the schedule of a pair's second block, by the one byte of the pair that is in it.
+var lastBlocks = sync.OnceValue(func() *[256][64]uint32 {
+	schedules, block := new([256][64]uint32), [blockSize]byte{1: 0x80}
+	binary.BigEndian.PutUint64(block[blockSize-8:], 8*(1+2*proof.HashSize))
+	for last := range schedules {
+		block[0] = byte(last)
+		schedule(&schedules[last], &block)
+	}
+	return schedules
+})
+
+// maxPairsAtOnce keeps a call short, as nothing can interrupt it.
+const maxPairsAtOnce = 256
+
 func hashPairsNarrow(hashes []proof.Hash, tag byte, wave []pair) {
-	if !extended || len(wave) == 0 {
+	if !extended {
 		hashPairsPortable(hashes, tag, wave)
 		return
 	}
-	// Several are laid out before any is hashed, so that their loads overlap.
-	const length, blocks = 1 + 2*proof.HashSize, 2
-	var padded [8][blocks * blockSize]byte
-	for i := range min(len(padded), len(wave)) {
-		m := &padded[i]
-		m[0], m[length] = tag, 0x80
-		binary.BigEndian.PutUint64(m[len(m)-8:], 8*length)
+	for len(wave) >= 2 {
+		twos := min(len(wave), maxPairsAtOnce) / 2
+		pairs2(&hashes[0], &wave[0], uint64(twos), uint32(tag), lastBlocks())
+		wave = wave[2*twos:]
 	}
-	for jobs := range slices.Chunk(wave, len(padded)) {
-		for i, job := range jobs {
-			*(*proof.Hash)(padded[i][1:]) = hashes[job.left]
-			*(*proof.Hash)(padded[i][1+proof.HashSize:]) = hashes[job.right]
-		}
-		for i := 0; i < len(jobs); i += 2 {
-			j := min(i+1, len(jobs)-1)
-			messages2(&hashes[jobs[i].out], &hashes[jobs[j].out], &padded[i][0], &padded[j][0], blocks)
-		}
+	if len(wave) == 1 {
+		twice := [2]pair{wave[0], wave[0]}
+		pairs2(&hashes[0], &twice[0], 1, uint32(tag), lastBlocks())
 	}
 }
 

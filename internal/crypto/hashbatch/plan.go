@@ -140,15 +140,22 @@ func (p *Plan) Node(depth int, left, right Ref) Ref {
 }
 
 func (p *Plan) addPair(waves *[][]pair, wave int, left, right Ref) Ref {
-	for n := len(*waves); n <= wave; n++ {
-		*waves = slices.Grow(*waves, 1)[:n+1]
-		(*waves)[n] = (*waves)[n][:0]
+	if wave >= len(*waves) {
+		addWaves(waves, wave)
 	}
 	// The assembly trusts these indexes.
 	_, _ = &p.hashes[left], &p.hashes[right]
-	out := p.reserve()
-	(*waves)[wave] = append((*waves)[wave], pair{out, left, right})
+	out, jobs := p.reserve(), &(*waves)[wave]
+	*jobs = append(*jobs, pair{out, left, right})
 	return out
+}
+
+// addWaves adds empty waves up to the last, in the memory that they had before.
+func addWaves(waves *[][]pair, last int) {
+	for n := len(*waves); n <= last; n++ {
+		*waves = slices.Grow(*waves, 1)[:n+1]
+		(*waves)[n] = (*waves)[n][:0]
+	}
 }
 
 // Run computes everything asked for so far. Refs stay valid.

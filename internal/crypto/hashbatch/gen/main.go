@@ -40,6 +40,8 @@ func main() {
 	pairs16()
 	messages16()
 	messages2()
+	pairs2()
+	lastBlockSchedule()
 	hasSHA()
 	b.Generate()
 }
