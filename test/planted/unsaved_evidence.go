@@ -40,7 +40,8 @@ var unsavedEvidenceBugs = []bug{
 		by("internal/shard", "TestALeaderThatHasVerifiedNoneOfTheLastRoundsPromisesNoShortDeadline"),
 	plant("marked-spend-called-accepted", "internal/gateway/dispatch/answers.go", `onlyMarked: a.Kind == wire.Marked`, `onlyMarked: false`).in(sim.ScatteredWitnesses),
 
-	plant("proof-not-carried-back-from-uncertified-rounds", "internal/crypto/insert/insert.go", `return w.node(depth, leftBefore`, `return w.Node(depth, leftBefore`).
+	plant("proof-not-carried-back-from-uncertified-rounds", "internal/crypto/insert/insert.go",
+		`before = w.above(depth, side, before, sibling)`, `tracer := w.Tracer; w.Tracer = nil; before = w.above(depth, side, before, sibling); w.Tracer = tracer`).
 		in(sim.ScatteredWitnesses),
 	plant("proof-needs-one-seat-with-every-round", "internal/gateway/dispatch/carried.go", `partial = &partialProof{root, d.Bytes(), d.Progress()}`, `return c, d == nil`).
 		in(sim.MissedWitnesses),

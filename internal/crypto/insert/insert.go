@@ -25,8 +25,6 @@ type Ref = hashbatch.Ref
 
 // Recorder hears of the new tree in post-order.
 type Recorder interface {
-	// Kept is a subtree with no new leaf.
-	Kept(hash Ref)
 	// Link is a leaf chained onto previous, in the bucket that comes next.
 	Link(leaf *proof.Leaf, previous Ref)
 	// Bucket is a new or changed bucket. If kept is not zero, it is the old bucket
@@ -34,6 +32,8 @@ type Recorder interface {
 	Bucket(tags []byte, kept int, chain Ref)
 	// Node joins the two subtrees reported last.
 	Node(hash Ref)
+	// Above joins the subtree reported last, which is on the right if side is 1, and one with no new leaf.
+	Above(side int, hash Ref)
 }
 
 // Tracer hears what each hash of the old tree and of the new is made from, in no fixed order.
@@ -49,6 +49,8 @@ type Walker struct {
 	hashbatch.Plan
 	Recorder Recorder // nil if only hashes are wanted
 	Tracer   Tracer   // likewise
+	// OnlyAfter leaves out the old tree's hashes, which are nearly half. It is for a caller that knows the new hash.
+	OnlyAfter bool
 
 	shape    proof.Shape
 	capacity int
@@ -58,10 +60,11 @@ type Walker struct {
 	err      error
 	earlier  []proof.Leaf // those that the walk has not passed
 
-	tags  [proof.MaxCapacity * proof.TagSize]byte
-	shown [proof.MaxCapacity]proof.Leaf
-	old   [proof.MaxCapacity]oldLeaf
-	added []proof.Leaf
+	beside [proof.MaxDepth]int // by depth, the offset of a hash on the left of the path
+	tags   [proof.MaxCapacity * proof.TagSize]byte
+	shown  [proof.MaxCapacity]proof.Leaf
+	old    [proof.MaxCapacity]oldLeaf
+	added  []proof.Leaf
 }
 
 // oldLeaf is a leaf of an opened bucket.
@@ -85,7 +88,7 @@ func NewWalker(shape proof.Shape) *Walker {
 
 // Release gives the walker's memory to the next user.
 func (w *Walker) Release() {
-	w.Recorder, w.Tracer, w.witness, w.earlier = nil, nil, nil, nil
+	w.Recorder, w.Tracer, w.OnlyAfter, w.witness, w.earlier = nil, nil, false, nil, nil
 	if w.Size() <= maxPooledHashes {
 		walkers.Put(w)
 	}
@@ -119,7 +122,12 @@ func CheckLeaves(at Position, leaves []proof.Leaf, first, last uint64) error {
 func (w *Walker) Walk(at Position, oldRound uint64, earlier, leaves []proof.Leaf, witness []byte) (before, after Ref, rest []byte, err error) {
 	w.capacity, w.oldRound, w.witness, w.offset, w.err = w.shape.Capacity(at.Start[0]), oldRound, witness, 0, nil
 	w.earlier = earlier
-	before, after = w.walk(at.Depth, leaves)
+	if len(leaves) == 0 {
+		before = w.readHash()
+		after = before
+	} else {
+		before, after = w.walk(at.Depth, leaves)
+	}
 	return before, after, witness[w.offset:], w.err
 }
 
@@ -129,14 +137,45 @@ func (w *Walker) Build(at Position, leaves []proof.Leaf) Ref {
 	return w.build(at.Depth, nil, leaves)
 }
 
-func (w *Walker) walk(depth int, leaves []proof.Leaf) (before, after Ref) {
-	if len(leaves) == 0 {
-		kept := w.readHash()
-		if w.Recorder != nil {
-			w.Recorder.Kept(kept)
-		}
-		return kept, kept
+// walk takes a position that has some new leaves. Most nodes send them all one way. It goes
+// down and up such a stretch with no branch on the sides, which a processor could not predict.
+func (w *Walker) walk(top int, leaves []proof.Leaf) (before, after Ref) {
+	id, depth, offset := &leaves[0].ID, top, w.offset
+	for end := min(SharedBits(leaves), proof.MaxDepth); depth < end && offset < len(w.witness) && w.witness[offset] == NodeMarker; depth++ {
+		w.beside[depth] = offset + 1 // if it is on the left
+		offset += 1 + proof.HashSize*int(id.Bit(depth))
 	}
+	w.read(offset - w.offset)
+
+	before, after = w.walkFork(depth, leaves)
+
+	for offset = w.offset; depth > top && w.err == nil; {
+		depth--
+		side := int(id.Bit(depth))
+		at := offset + (w.beside[depth]-offset)*side
+		if offset += proof.HashSize * (1 - side); offset > len(w.witness) {
+			break
+		}
+		sibling := w.Known((*proof.Hash)(w.witness[at:]))
+		if !w.OnlyAfter {
+			before = w.above(depth, side, before, sibling)
+		}
+		if after = w.above(depth, side, after, sibling); w.Recorder != nil {
+			w.Recorder.Above(side, after)
+		}
+	}
+	w.read(offset - w.offset)
+	return before, after
+}
+
+// above makes the parent of a child, which is on the right if side is 1.
+func (w *Walker) above(depth, side int, child, sibling Ref) Ref {
+	swap := (child ^ sibling) & -Ref(side)
+	return w.node(depth, child^swap, sibling^swap)
+}
+
+// walkFork takes a bucket, or a node with new leaves on both sides.
+func (w *Walker) walkFork(depth int, leaves []proof.Leaf) (before, after Ref) {
 	marker := w.read(1)[0]
 	switch {
 	case w.err != nil:
@@ -147,12 +186,18 @@ func (w *Walker) walk(depth int, leaves []proof.Leaf) (before, after Ref) {
 		return w.fail("a node lies below the deepest level")
 	}
 	mid := Split(leaves, depth)
+	if mid == 0 || mid == len(leaves) {
+		return w.fail("the new leaves are out of order")
+	}
 	leftBefore, leftAfter := w.walk(depth+1, leaves[:mid])
 	rightBefore, rightAfter := w.walk(depth+1, leaves[mid:])
 	if w.err != nil {
 		return 0, 0
 	}
-	return w.node(depth, leftBefore, rightBefore), w.Join(depth, leftAfter, rightAfter)
+	if !w.OnlyAfter {
+		before = w.node(depth, leftBefore, rightBefore)
+	}
+	return before, w.Join(depth, leftAfter, rightAfter)
 }
 
 func (w *Walker) walkBucket(depth, count int, leaves []proof.Leaf) (before, after Ref) {
@@ -199,6 +244,9 @@ func (w *Walker) earlierIn(depth int, id *proof.Hash) []proof.Leaf {
 
 // bucketSoFar hashes an old bucket as the earlier steps left it, and records nothing.
 func (w *Walker) bucketSoFar(tags []byte, chain Ref, step int, earlier []proof.Leaf) Ref {
+	if w.OnlyAfter {
+		return hashbatch.Zero
+	}
 	if len(earlier) == 0 {
 		return w.bucket(tags, chain)
 	}
@@ -221,7 +269,9 @@ func (w *Walker) open(depth int, tags []byte, leaves []proof.Leaf) Ref {
 	}
 	for i := range shown {
 		w.old[i] = oldLeaf{int32(i), w.Leaf(&shown[i])}
-		chain = w.chain(i, chain, &shown[i], w.old[i].hash)
+		if !w.OnlyAfter {
+			chain = w.chain(i, chain, &shown[i], w.old[i].hash)
+		}
 	}
 	return chain
 }
@@ -356,7 +406,7 @@ var zeros [proof.MaxCapacity * proof.TagSize]byte
 func (w *Walker) read(n int) []byte {
 	if len(w.witness)-w.offset < n {
 		w.fail("it is cut short")
-		return zeros[:n]
+		return zeros[:min(n, len(zeros))]
 	}
 	w.offset += n
 	return w.witness[w.offset-n : w.offset]

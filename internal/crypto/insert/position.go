@@ -2,6 +2,7 @@ package insert
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -95,6 +96,17 @@ func Split(leaves []proof.Leaf, depth int) int {
 		}
 	}
 	return low
+}
+
+// SharedBits returns how many leading bits all of some leaves share. They are in ID order, and at least one.
+func SharedBits(leaves []proof.Leaf) int {
+	first, last := &leaves[0].ID, &leaves[len(leaves)-1].ID
+	for at := 0; at < proof.HashSize && first != last; at += 8 {
+		if differ := binary.BigEndian.Uint64(first[at:]) ^ binary.BigEndian.Uint64(last[at:]); differ != 0 {
+			return 8*at + bits.LeadingZeros64(differ)
+		}
+	}
+	return 8 * proof.HashSize
 }
 
 // Less orders IDs, as Hash.Compare does but without copying them.

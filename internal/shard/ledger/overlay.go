@@ -108,12 +108,15 @@ func (l *Ledger) build(o *Overlay, depth int) {
 	if len(l.overlays) > 0 {
 		top = l.overlays[len(l.overlays)-1].Overlay
 	}
-	extends, witness := depth < len(l.overlays), o.Witness
+	extends, witness, next := depth < len(l.overlays), o.Witness, l.next
 	l.stack(o, depth, func(round uint64) (*tree.Overlay, error) {
 		leaves, places := candidates(entries, round)
 		emit := func(part tree.Part) { witness.Add(part, after+1, places) }
 		if extends {
 			return l.tree.Extend(top, leaves, emit)
+		}
+		if witness == nil && top == nil && next.Header.Round == round {
+			return l.tree.Replay(round, leaves, next.Roots)
 		}
 		if witness == nil || len(leaves) == 0 {
 			emit = nil

@@ -209,8 +209,11 @@ func BenchmarkRound(b *testing.B) {
 	var overlayBytes, proofBytes int
 	for b.Loop() {
 		candidates, round := crowd(rng, proof.Hash{}, *benchPrefix, *benchInserts), s.Round()+1
-		var o *Overlay
-		replay.run(b, func() (err error) { o, err = t.Fork(nil, round, candidates, nil); return err })
+		o, err := t.Fork(nil, round, candidates, nil)
+		if err != nil {
+			b.Fatal(err)
+		}
+		replay.run(b, func() (err error) { o, err = t.Replay(round, candidates, &o.roots); return err })
 		for i, c := range o.own().changes {
 			if c != nil {
 				t.bases[i].recycle(c.layer.arena) // as a follower's Fold would

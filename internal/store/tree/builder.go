@@ -193,20 +193,30 @@ func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
 func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*change, error) {
 	w, r := b.walker, &b.recorder
 	draft := cmp.Or(b.draft, &change{before: b.roots[subtree]})
-	w.Reset()
-	r.reset()
-	r.open = r.open[:0]
-	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, draft.leaves, leaves, witness)
-	w.Run()
-	if err != nil || *w.Hash(before) != b.roots[subtree] {
-		return nil, &DamageError{subtree}
+	walk := func(onlyAfter bool) (before, after proof.Hash, ok bool) {
+		w.Reset()
+		r.reset()
+		r.open, w.OnlyAfter = r.open[:0], onlyAfter
+		beforeRef, afterRef, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, draft.leaves, leaves, witness)
+		w.Run()
+		return *w.Hash(beforeRef), *w.Hash(afterRef), err == nil
+	}
+	// The new root covers all that the walk has read. So if it is the certified one, memory is sound.
+	before, after, ok := walk(b.certified != nil)
+	if !ok || b.certified == nil || after != b.certified[subtree] {
+		if b.certified != nil {
+			before, after, ok = walk(false)
+		}
+		if !ok || before != b.roots[subtree] {
+			return nil, &DamageError{subtree}
+		}
 	}
 	// The last sixteenth is for the rounds under this one that are not folded yet.
 	if b.bases[subtree].size.Load()+int64(len(r.arena)+len(draft.layer.arena)) > int64(b.sizes.arena/16*15) {
 		return nil, ErrFull
 	}
 	fill(r.arena, r.blanks, w)
-	c := &change{before: draft.before, after: *w.Hash(after), opened: draft.opened}
+	c := &change{before: draft.before, after: after, opened: draft.opened}
 	c.layer = layer{r.arena, r.pop()}
 	if b.draft != nil {
 		b.joined = b.joined[:0]

@@ -64,6 +64,7 @@ type fork struct {
 	round      *round
 	candidates []proof.Leaf
 	emit       func(Part)
+	certified  *proof.Roots // what the round must come to, if that is known
 
 	// Subtree i has order[starts[i]:starts[i+1]], and leaves[rooms[i]:rooms[i+1]].
 	starts, rooms [proof.Subtrees + 1]int
@@ -88,6 +89,17 @@ func (t *Tree) Fork(parent *Overlay, number uint64, candidates []proof.Leaf, emi
 	}
 	f.parent = f.view
 	return f.run(speculative, nil, candidates, emit)
+}
+
+// Replay is Fork for a round that is already certified with these roots, or with unknown ones if they are nil.
+// It hashes the old tree only where it does not reach them, to tell damaged memory from other candidates.
+func (t *Tree) Replay(number uint64, candidates []proof.Leaf, certified *proof.Roots) (*Overlay, error) {
+	f, speculative, err := t.newFork(nil, number)
+	if err != nil {
+		return nil, err
+	}
+	f.parent, f.certified = f.view, certified
+	return f.run(speculative, nil, candidates, nil)
 }
 
 // Extend adds a step to draft's round: candidates that come after its own in the

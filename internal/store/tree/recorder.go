@@ -33,8 +33,6 @@ func (r *recorder) reset() {
 	r.previous, r.linked, r.moved, r.movedTo = r.previous[:0], r.linked[:0], nil, r.movedTo[:0]
 }
 
-func (r *recorder) Kept(insert.Ref) { r.open = append(r.open, absent) }
-
 func (r *recorder) Link(leaf *proof.Leaf, previous insert.Ref) {
 	switch {
 	case r.round == 0 || !r.recent.has(leaf.Round, r.round):
@@ -60,6 +58,12 @@ func (r *recorder) Bucket(tags []byte, kept int, chain insert.Ref) {
 func (r *recorder) Node(hash insert.Ref) {
 	right, left := r.pop(), r.pop()
 	r.add(nodeSize, nodeKind, hash).setChildren(0, left, right)
+}
+
+func (r *recorder) Above(side int, hash insert.Ref) {
+	child := r.pop()
+	right := child & -ref(side)
+	r.add(nodeSize, nodeKind, hash).setChildren(0, child^right, right)
 }
 
 func (r *recorder) add(size int, kind ref, hash insert.Ref) arena {

@@ -14,7 +14,7 @@
 //   - Every insert goes through package insert, as a certifier's check does.
 //   - Whatever comes from the Source or a peer is checked against the hashes in
 //     memory before it is used, and Fork checks the memory that it builds on
-//     against the parent's root.
+//     against the parent's root, or Replay against the certified one.
 //   - No lock is held while the Source is read.
 //
 // All methods are safe for concurrent use, and no goroutine outlives its call.

@@ -150,7 +150,7 @@ func TestBuildingAndReplayingAgree(t *testing.T) {
 				w.tree.Offer(leader.Opened())
 			}
 			reads := w.store.Reads.Load()
-			follower, err := w.tree.Fork(nil, leader.Round(), candidates, nil)
+			follower, err := w.tree.Replay(leader.Round(), candidates, &leader.roots)
 			w.must(err)
 			if follower.roots != leader.roots || !slices.Equal(follower.Leaves(), leader.Leaves()) {
 				w.Fatal("replay gives another round")
@@ -397,5 +397,24 @@ func TestALoadedTreeTakesUnderThreeAndThreeQuarterBytesALeaf(t *testing.T) {
 	}
 	if each := float64(tree.MemoryBytes()) / float64(leaves); each > 3.75 {
 		t.Fatalf("it takes %.2f bytes a leaf", each)
+	}
+}
+
+// A replay that reaches the certified roots hashes no old node. One that does not must still tell why.
+func TestAReplayTellsDamageFromOtherCandidates(t *testing.T) {
+	w := standardWorld(t, 1000)
+	candidates := crowd(w.rng, proof.Hash{}, 8, 300)
+	want, fewer := w.fork(w.tip, candidates), w.fork(w.tip, candidates[1:])
+	for roots, candidates := range map[*proof.Roots][]proof.Leaf{want.roots: candidates, fewer.roots: candidates[1:]} {
+		if o, err := w.tree.Replay(1, candidates, want.roots); err != nil || o.roots != *roots {
+			t.Fatalf("%d candidates gave other roots than in Fork: %v", len(candidates), err)
+		}
+	}
+	f := stack{w.tree.bases[0].layer()}.find(&candidates[0].ID, nil)
+	f.chain[0] ^= 1
+	f.tags[0] ^= 1
+	for _, certified := range []*proof.Roots{want.roots, nil} {
+		_, err := w.tree.Replay(1, candidates, certified)
+		w.wantDamage(err, 0)
 	}
 }
