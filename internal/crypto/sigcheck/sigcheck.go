@@ -15,6 +15,7 @@ package sigcheck
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/sigcheck/p256"
@@ -94,10 +95,7 @@ func checkSpends(network proof.Hash, batch spendbatch.Batch, given []byte, wantX
 	hashbatch.StateIDs(batch, ids)
 	for slot, raw := range batch.All() {
 		ok[slot] = false
-		spend, err := proof.ParseSignedSpend(raw)
-		if err == nil {
-			s.add(network, &spend, ids[slot], slot, given)
-		}
+		s.add(&network, raw, &ids[slot], slot, given)
 	}
 	if len(s.ed25519) > 0 {
 		found = spread(check(s.ed25519, s.valid, wantXs && len(s.ed25519) >= minXsBatch), s.ed25519Slots, n)
@@ -122,22 +120,41 @@ func spread(xs []byte, slots []int, n int) []byte {
 	return all
 }
 
-// add takes a well-formed spend.
-func (s *sorted) add(network proof.Hash, spend *proof.SignedSpend, id proof.Hash, slot int, xs []byte) {
-	s.valid = append(s.valid, false)
-	if key, isP256 := spend.Owner.P256(); isP256 {
-		message := spend.AppendMessage(make([]byte, 0, proof.MaxSpendMessageSize), network, id)
-		s.p256 = append(s.p256, p256.Check{Key: key, Digest: sha256.Sum256(message), Signature: spend.Signature})
-		s.p256Slots = append(s.p256Slots, slot)
+// add passes over a malformed spend. One of the first version, as most are, is read where it lies.
+func (s *sorted) add(network *proof.Hash, raw spendbatch.Spend, id *proof.Hash, slot int, xs []byte) {
+	if raw.FirstVersion() {
+		if spend := (*proof.Spend)(raw); spend.CheckFormat() == nil {
+			c := s.addEd25519(slot, xs)
+			c.key, c.signature = spend.Owner(), spend.Signature()
+			c.size = len(proof.AppendSpendMessage(c.message[:0], *network, *id, spend.Payload()))
+		}
 		return
 	}
-	s.ed25519, s.ed25519Slots = append(s.ed25519, ed25519Check{signature: spend.Signature, xs: &noXs}), append(s.ed25519Slots, slot)
+	spend, err := proof.ParseSignedSpend(raw)
+	if err != nil {
+		return
+	}
+	if key, isP256 := spend.Owner.P256(); isP256 {
+		message := spend.AppendMessage(make([]byte, 0, proof.MaxSpendMessageSize), *network, *id)
+		s.p256 = append(s.p256, p256.Check{Key: key, Digest: sha256.Sum256(message), Signature: spend.Signature})
+		s.p256Slots, s.valid = append(s.p256Slots, slot), append(s.valid, false)
+		return
+	}
+	c := s.addEd25519(slot, xs)
+	c.key, _ = spend.Owner.Ed25519()
+	c.signature, c.size = spend.Signature, len(spend.AppendMessage(c.message[:0], *network, *id))
+}
+
+// addEd25519 returns a new check. The caller must set all but its xs.
+func (s *sorted) addEd25519(slot int, xs []byte) *ed25519Check {
+	s.ed25519 = slices.Grow(s.ed25519, 1)[:len(s.ed25519)+1]
+	s.ed25519Slots, s.valid = append(s.ed25519Slots, slot), append(s.valid, false)
 	c := &s.ed25519[len(s.ed25519)-1]
+	c.xs = &noXs
 	if end := (slot + 1) * XsSize; end <= len(xs) {
 		c.xs = (*[XsSize]byte)(xs[end-XsSize:])
 	}
-	c.key, _ = spend.Owner.Ed25519()
-	c.size = len(spend.AppendMessage(c.message[:0], network, id))
+	return c
 }
 
 // report puts one scheme's verdicts in their slots.

@@ -50,28 +50,23 @@ func (e *element) setBytes(i int, b *[32]byte) {
 
 // putBytes writes a lane's least residue as setBytes reads it.
 func (e *element) putBytes(b *[32]byte, i int) {
-	l := leastResidue(e.lane(i))
-	binary.LittleEndian.PutUint64(b[0:], l[0]|l[1]<<51)
-	binary.LittleEndian.PutUint64(b[8:], l[1]>>13|l[2]<<38)
-	binary.LittleEndian.PutUint64(b[16:], l[2]>>26|l[3]<<25)
-	binary.LittleEndian.PutUint64(b[24:], l[3]>>39|l[4]<<12)
+	l0, l1, l2, l3, l4 := e.leastResidue(i)
+	binary.LittleEndian.PutUint64(b[0:], l0|l1<<51)
+	binary.LittleEndian.PutUint64(b[8:], l1>>13|l2<<38)
+	binary.LittleEndian.PutUint64(b[16:], l2>>26|l3<<25)
+	binary.LittleEndian.PutUint64(b[24:], l3>>39|l4<<12)
 }
 
-// leastResidue returns the number under p that equals l, in limbs of 51 bits.
-func leastResidue(l [5]uint64) [5]uint64 {
-	l[0] += 19 * (l[4] >> 51)
-	l[4] &= limbMask
-	// Now l < 2p, and it is p or more exactly when l + 19 reaches 2^255.
-	over := uint64(19)
-	for _, limb := range l {
-		over = (limb + over) >> 51
-	}
-	// In that case add 19 and drop bit 255.
-	over *= 19
-	for i := range l {
-		l[i], over = (l[i]+over)&limbMask, (l[i]+over)>>51
-	}
-	return l
+// leastResidue returns the number under p that equals a lane, in limbs of 51 bits. An array of them would not stay in registers.
+func (e *element) leastResidue(i int) (l0, l1, l2, l3, l4 uint64) {
+	l0, l1, l2, l3, l4 = e[0][i]+19*(e[4][i]>>51), e[1][i], e[2][i], e[3][i], e[4][i]&limbMask
+	// Now l < 2p, and it is p or more exactly when l + 19 reaches 2^255. In that case add 19 and drop bit 255.
+	l0 += 19 * ((l4 + (l3+(l2+(l1+(l0+19)>>51)>>51)>>51)>>51) >> 51)
+	l1 += l0 >> 51
+	l2 += l1 >> 51
+	l3 += l2 >> 51
+	l4 += l3 >> 51
+	return l0 & limbMask, l1 & limbMask, l2 & limbMask, l3 & limbMask, l4 & limbMask
 }
 
 // equal returns a mask of the lanes in which a = b.

@@ -94,11 +94,11 @@ func classify(a *element) (zero, odd uint8) {
 		return classifyIFMA(a)
 	}
 	for lane := range lanes {
-		l := leastResidue(a.lane(lane))
-		if l[0]|l[1]|l[2]|l[3]|l[4] == 0 {
+		l0, l1, l2, l3, l4 := a.leastResidue(lane)
+		if l0|l1|l2|l3|l4 == 0 {
 			zero |= 1 << lane
 		}
-		odd |= uint8(l[0]&1) << lane
+		odd |= uint8(l0&1) << lane
 	}
 	return zero, odd
 }
