@@ -91,6 +91,16 @@ func AlignedBuffer(n int) []byte {
 	return b[skip : skip+n : skip+n]
 }
 
+// WholeBlocks pads b with zeros, so that a direct file accepts it. It does that in place if it can.
+func WholeBlocks(b []byte) []byte {
+	size := (len(b) + Align - 1) &^ (Align - 1)
+	if misalignment(b) != 0 || cap(b) < size {
+		b = append(AlignedBuffer(size)[:0], b...)
+	}
+	clear(b[len(b):size])
+	return b[:size]
+}
+
 func misalignment(b []byte) int {
 	return int(uintptr(unsafe.Pointer(unsafe.SliceData(b))) % Align)
 }

@@ -47,8 +47,9 @@ type file struct {
 	name         string
 	last         uint64 // round
 	size, memory int64
-	open         bool // this process made it, and may add to it
-	busy         bool // a job is reading or writing it
+	open         bool   // this process made it, and may add to it
+	tail         []byte // then, what it has in its last block, which the next write begins with
+	busy         bool   // a job is reading or writing it
 
 	parts    []carry.Part
 	receipts []wire.EntryReceipts
@@ -96,17 +97,21 @@ func (s *series) write() {
 		round, size, memory = max(round, r.round), size+r.size, memory+r.memory
 	}
 	f, notes := s.openFile(round), make([]func(*file), len(taken))
-	name, offset := f.name, f.size
+	name, tail, offset := f.name, f.tail, f.size-int64(len(f.tail))
 	var err error
 	s.writing, s.writingSince, f.busy = true, env.Elapsed(), true
 	env.Go(func() {
 		buffer := buffers.Get().(*[]byte)
 		defer buffers.Put(buffer)
-		*buffer = slices.Grow((*buffer)[:0], int(size))
-		for i, r := range taken {
-			*buffer, notes[i] = r.write(*buffer, name, offset)
+		if room := int(size) + 2*disk.Align; len(*buffer) < room {
+			*buffer = disk.AlignedBuffer(room + room/4)
 		}
-		written, err = int64(len(*buffer)), appendTo(env.FS, name, offset, *buffer)
+		data := append((*buffer)[:0], tail...)
+		for i, r := range taken {
+			data, notes[i] = r.write(data, name, offset)
+		}
+		written, tail = int64(len(data)-len(tail)), slices.Clone(data[len(data)&^(disk.Align-1):])
+		err = writeBlocks(env.FS, name, offset, disk.WholeBlocks(data))
 	}, func() {
 		if s.writing, f.busy = false, false; err != nil {
 			s.queue, s.waiting = append(taken, s.queue...), append(waiting, s.waiting...)
@@ -116,7 +121,7 @@ func (s *series) write() {
 		for _, note := range notes {
 			note(f)
 		}
-		f.size, f.memory = f.size+written, f.memory+memory
+		f.size, f.memory, f.tail = f.size+written, f.memory+memory, tail
 		s.failing, s.bytes, s.unwritten = false, s.bytes-size+written, s.unwritten-size
 		writtenBytes.Add(float64(written))
 		callAll(waiting)
@@ -158,14 +163,15 @@ func (s *series) openFile(round uint64) *file {
 	return s.files[len(s.files)-1]
 }
 
-// appendTo is a job.
-func appendTo(files disk.FS, name string, offset int64, data []byte) error {
-	open := files.Open
+// writeBlocks is a job. It bypasses the kernel's cache, which took most of a write's time, for bytes that are seldom read.
+// So a file ends with zeros, at which a reader stops.
+func writeBlocks(files disk.FS, name string, offset int64, data []byte) error {
+	open := files.OpenDirect
 	if offset == 0 {
 		if err := files.MkdirAll(Dir); err != nil {
 			return err
 		}
-		open = files.Create
+		open = files.CreateDirect
 	}
 	f, err := open(name)
 	if err != nil {
@@ -174,7 +180,6 @@ func appendTo(files disk.FS, name string, offset int64, data []byte) error {
 	if _, err = f.WriteAt(data, offset); err == nil {
 		err = f.Sync()
 	}
-	f.DropCache()
 	if err = errors.Join(err, f.Close()); err == nil && offset == 0 {
 		err = files.SyncDir(Dir)
 	}
