@@ -111,7 +111,7 @@ func (f *Folder) standIn(stored *roster.Roster) *roster.Roster {
 	r.Version = stored.Version
 	self, _ := roster.ParseName(f.Name)
 	self.Key, self.Instance, self.Address, self.Admin = f.PublicKey[:], f.Instance, f.Listen, f.AdminListen
-	if !f.ListedIn(stored) {
+	if self.Role != 0 && !f.ListedIn(stored) { // a machine's service is no node
 		r.Reinstate(self)
 	}
 	return r.UnderOperator(f.Trust.Key)

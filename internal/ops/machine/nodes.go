@@ -34,6 +34,9 @@ type nodes struct {
 	// moving is held while folders are moved, so that the sweeper deletes none that is coming back.
 	moving sync.Mutex
 	offers []roster.Offer // of the newest batch
+	// reclaiming is kept for the folder last tended, since it takes a reading of the whole roster.
+	last       *config.Folder
+	reclaiming bool
 }
 
 // tend takes every step that is due, and returns how the machine then stands. A step that fails holds up no other.
@@ -44,6 +47,9 @@ func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 			report.Problems = append(report.Problems, fmt.Sprintf("%s: %.500v", what, err))
 		}
 		return err == nil
+	}
+	if f != s.last {
+		s.last, s.reclaiming = f, reclaiming(f)
 	}
 	settled := note("cannot arrange its folders", s.arrange(f))
 	present, retired, err := s.folders()
@@ -106,7 +112,7 @@ func (s *nodes) runRetired(f *config.Folder, h held) {
 	n, _ := roster.ParseName(h.Name)
 	switch {
 	case !config.Exists(filepath.Join(h.dir, config.KeyFile)):
-	case n.Role == roster.Certifier, reclaiming(f) && n.Role != roster.Learner:
+	case n.Role == roster.Certifier, s.reclaiming && n.Role != roster.Learner:
 		if passOnTrust(f, h) == nil {
 			s.processes.RunOnce(h.dir)
 		}
@@ -116,9 +122,7 @@ func (s *nodes) runRetired(f *config.Folder, h held) {
 }
 
 // reclaiming reports whether the roster may be a thief's, which the operator's new key has yet to replace.
-func reclaiming(f *config.Folder) bool {
-	return f.Superseded || len(f.Trust.FormerKeys) > 0 && f.View.AwaitsRoster()
-}
+func reclaiming(f *config.Folder) bool { return f.Superseded || f.View.AwaitsRoster() }
 
 // passOnTrust copies the machine's operator.json, which only its own operator writes, to a node whose own is older.
 func passOnTrust(f *config.Folder, h held) error {

@@ -131,7 +131,7 @@ func (o *Operator) PlaceOn(ctx context.Context, d *Draft, n roster.Node, m roste
 
 // equip sends a machine the tokens, and a certificate if it lacks one for these names or renew is set. It returns the names, best first.
 func (o *Operator) equip(ctx context.Context, m roster.Machine, aliases []string, renew bool) ([]string, error) {
-	tokens, err := o.tokensToSend(ctx)
+	tokens, _, err := o.tokensToSend(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -204,8 +204,8 @@ func (o *Operator) TendMachines(ctx context.Context) error {
 	if len(o.Roster.Machines) == 0 || o.checkKey() != nil {
 		return nil
 	}
-	if machines := gatewayMachines(o.Roster); len(machines) > 0 {
-		tokens, err := o.tokensToSend(ctx)
+	if len(gatewayMachines(o.Roster)) > 0 && ctx.Err() == nil {
+		tokens, machines, err := o.tokensToSend(ctx)
 		if err != nil {
 			o.Say(err.Error())
 		}

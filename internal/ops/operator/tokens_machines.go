@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/joining"
@@ -26,7 +27,7 @@ type editions struct {
 
 	// own is the last that this folder signed or took, and newest the last that it or any machine has.
 	own, newest *joining.Tokens
-	answered    bool
+	answered    []roster.Machine
 	// foreign says that a machine has tokens that a former key signed.
 	foreign bool
 }
@@ -38,11 +39,12 @@ func (e *editions) ask(ctx context.Context) (err error) {
 		return fmt.Errorf("%w\nDelete it, and run `keelstone token publish`", err)
 	}
 	e.newest = e.own
-	for _, stock := range e.supplyAll(ctx, gatewayMachines(f.Roster), &wire.MachineSupply{Has: e.own.Stamp()}) {
+	machines := gatewayMachines(f.Roster)
+	for i, stock := range e.supplyAll(ctx, machines, &wire.MachineSupply{Has: e.own.Stamp()}) {
 		if stock == nil {
 			continue
 		}
-		e.answered, e.foreign = true, e.foreign || stock.Has.Serial > 0 && stock.Has.Operator != f.OperatorKey
+		e.answered, e.foreign = append(e.answered, machines[i]), e.foreign || stock.Has.Serial > 0 && stock.Has.Operator != f.OperatorKey
 		if theirs := (*joining.Tokens)(stock.Tokens); theirs.Replaces(f, e.newest.Stamp()) {
 			e.newest = theirs
 		}
@@ -86,7 +88,7 @@ func (e *editions) sign() (*joining.Tokens, error) {
 		return nil, err
 	case last.Operator == f.OperatorKey && last.Hash == sha256.Sum256(file):
 		return e.newest, e.newest.Store(f.Dir)
-	case !e.answered && len(gatewayMachines(f.Roster)) > 0:
+	case e.answered == nil && len(gatewayMachines(f.Roster)) > 0:
 		return nil, nil
 	}
 	if _, err := access.ListTokens(f.Path(config.TokensFile)); err != nil { // no gateway would take it
@@ -105,21 +107,19 @@ func (e *editions) send(ctx context.Context) (missed []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	machines := gatewayMachines(e.folder.Roster)
-	stocks := make([]*wire.MachineStock, len(machines))
-	if t != nil {
-		stocks = e.supplyAll(ctx, machines, &wire.MachineSupply{Has: t.Stamp(), Tokens: (*wire.Tokens)(t)})
+	for _, m := range gatewayMachines(e.folder.Roster) {
+		missed = append(missed, m.Name)
 	}
-	for i, stock := range stocks {
-		if stock == nil || stock.Has != t.Stamp() {
-			missed = append(missed, machines[i].Name)
+	for i, stock := range e.supplyAll(ctx, e.answered, &wire.MachineSupply{Has: t.Stamp(), Tokens: (*wire.Tokens)(t)}) {
+		if stock != nil && t != nil && stock.Has == t.Stamp() {
+			missed = without(missed, []string{e.answered[i].Name})
 		}
 	}
 	return missed, nil
 }
 
-// tokensToSend returns the newest edition, or nil if there is none. It takes its turn with the commands that edit the tokens.
-func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, err error) {
+// tokensToSend returns the newest edition, or nil if there is none, and the machines that answer. It takes its turn with the commands that edit the tokens.
+func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, answered []roster.Machine, err error) {
 	e := &editions{Caller: o.Caller, key: o.Signer}
 	err = (&Tokens{Master: o.Path(config.TokensFile)}).alone(func() error {
 		if err := e.ask(ctx); err != nil || e.newest != e.own { // they may be a thief's, so only a command for tokens takes them
@@ -129,7 +129,7 @@ func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, err err
 		t, err = e.sign()
 		return err
 	})
-	return t, err
+	return t, e.answered, err
 }
 
 // viaMachines runs change on the operator's file, between taking the machines' tokens and sending them the result.
