@@ -154,7 +154,7 @@ func promote(f *config.Folder, h held, n roster.Node) error {
 }
 
 // create writes a new node's folder in one step. It has no key if the machine did not offer that, as for a certifier whose operator brings it.
-func (s *nodes) create(f *config.Folder, n roster.Node) error {
+func (s *nodes) create(f *config.Folder, n roster.Node, retired []held) error {
 	port, own := setup.PortOf(n.Address), s.own.Machine()
 	switch {
 	case !own.Takes(n.Role):
@@ -192,6 +192,9 @@ func (s *nodes) create(f *config.Folder, n roster.Node) error {
 			return err
 		}
 	}
+	if err := carryKey(retired, folder); err != nil {
+		return err
+	}
 	if share != "" {
 		if err := errors.Join(os.Link(share, folder.Path(config.ShareFile)), config.SyncDir(folder.Dir)); err != nil {
 			return err
@@ -202,6 +205,16 @@ func (s *nodes) create(f *config.Folder, n roster.Node) error {
 	}
 	s.log.Info("wrote a new node's folder", "node", n.Name, "address", n.Address)
 	return config.Rename(folder.Dir, s.own.Path(n.Name))
+}
+
+// carryKey gives a certifier that has moved here its key, if an earlier folder on this machine has that.
+func carryKey(retired []held, to *config.Folder) error {
+	for _, h := range retired {
+		if key, err := config.ReadSigner(filepath.Join(h.dir, config.KeyFile)); err == nil && h.PublicKey == to.PublicKey && h.Instance < to.Instance {
+			return config.WriteSigner(to.Path(config.KeyFile), key)
+		}
+	}
+	return nil
 }
 
 // mayHaveRun judges a node whose key is brought from elsewhere. Unless the network or the seat's holder

@@ -299,3 +299,30 @@ func TestAServiceThatIsStuckOffersNoPlace(t *testing.T) {
 		t.Errorf("%+v", report)
 	}
 }
+
+func TestACertifierThatIsRestoredEarlyWaitsForItsMoveAndKeepsItsKey(t *testing.T) {
+	b := newBench(t)
+	b.must(os.Rename(filepath.Join(filepath.Dir(b.operator.Dir), "certifier-3"), b.nodes.own.Path("certifier-3")))
+	b.publish(func(next *roster.Roster) {
+		n, _ := next.Node("certifier-3")
+		n.Address = "lost.example:7409"
+		next.Put(n)
+	})
+	report := b.tend()
+	if b.started != 0 || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], "two copies") {
+		t.Fatalf("%+v", report)
+	}
+	b.publish(func(next *roster.Roster) {
+		n, _ := next.Node("certifier-3")
+		n, err := next.Place(n, roster.Offer{Machine: "spare-0", Key: [32]byte(n.Key)})
+		b.must(err)
+		n.Instance = 5
+		next.Put(n)
+	})
+	b.wantRunning("certifier-3")
+	f, err := config.Load(b.nodes.own.Path("certifier-3"))
+	b.must(err)
+	if _, err := f.Key(); err != nil || f.Instance != 5 {
+		t.Errorf("instance %d: %v", f.Instance, err)
+	}
+}

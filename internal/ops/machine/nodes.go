@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -56,7 +57,7 @@ func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 	settled = note("cannot read its folders", err) && settled
 	for _, n := range f.Roster.NodesOn(s.own.Name) {
 		if err == nil && s.isListed(f) && !f.Superseded && !slices.ContainsFunc(slices.Concat(present, retired), func(h held) bool { return h.is(n) }) {
-			settled = note("cannot make a folder for "+n.Name, s.create(f, n)) && settled
+			settled = note("cannot make a folder for "+n.Name, s.create(f, n, retired)) && settled
 		}
 	}
 	present, _, _ = s.folders()
@@ -88,6 +89,10 @@ func (s *nodes) run(f *config.Folder, h held) (running bool, err error) {
 	n, listed := h.in(f.Roster)
 	if listed && (n.Name != h.Name || filepath.Base(h.dir) != n.Name) {
 		return false, nil // arrange has failed, and says why
+	}
+	if listed && !strings.EqualFold(n.Machine(), s.own.Host) { // as when a backup is restored before a move has been approved
+		s.processes.Stop(h.dir)
+		return false, fmt.Errorf("the roster has it at %s, and two copies must never run", n.Address)
 	}
 	if IsStopped(s.own.Dir, h.Name) {
 		s.processes.Stop(h.dir)

@@ -72,7 +72,7 @@ func RemoveMachine(ctx context.Context, o *operator.Operator, name string) error
 	return listMachines(ctx, o, "remove the machine "+name, func(r *roster.Roster) error {
 		m, listed := operator.JoinedAs(r, name)
 		var names []string
-		for _, n := range r.NodesOn(m.Name) {
+		for _, n := range o.Roster.NodesOn(m.Name) { // which has a certifier until its move is approved
 			names = append(names, n.Name)
 		}
 		if listed && len(names) > 0 {
