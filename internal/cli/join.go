@@ -40,8 +40,8 @@ that all its nodes will use. It prints one line, which holds no secret. The netw
 operator gives that to "keelstone machine add", or to "keelstone init --hosts".
 
 INVITATION is the operator's invitation.json, which says what network this is. Give it
-now, or later by itself. A folder that already holds nodes needs none, and the machine
-takes those nodes over. "keelstone node FOLDER" then runs what the roster puts here.`,
+now, or later by itself. A folder that already holds nodes needs none, nor --host, and the
+machine takes those over. "keelstone node FOLDER" then runs what the roster puts here.`,
 		Example: `  keelstone join --host db1.internal --site north --roles aggregator,gateway
   keelstone join invitation.json`,
 		Args: cobra.MaximumNArgs(1),
@@ -55,7 +55,7 @@ takes those nodes over. "keelstone node FOLDER" then runs what the roster puts h
 	flags.StringSliceVar(&f.Roles, "roles", nil, "run only these `roles`: certifier, checker, aggregator or gateway (default: any)")
 	flags.StringArrayVar(&f.Aliases, "name", nil, "a further `name` for its gateways' certificate; clients use the first (may be repeated)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		invitation, err := findInvitation(*dir, args)
+		invitation, err := f.findInvitation(*dir, args)
 		if err != nil {
 			return err
 		}
@@ -71,20 +71,29 @@ takes those nodes over. "keelstone node FOLDER" then runs what the roster puts h
 	return cmd
 }
 
-// findInvitation reads the one that is named, or makes one from a node in dir. It returns nil if there is neither.
-func findInvitation(dir string, args []string) (*joining.Invitation, error) {
+// findInvitation reads the one that is named, or makes one from the nodes in dir. It returns nil if there is neither.
+// Those nodes also say what the machine's host is.
+func (f *joinFlags) findInvitation(dir string, args []string) (invitation *joining.Invitation, err error) {
+	if held, _ := config.NodeDirs(dir); len(held) > 0 && !config.IsMachine(dir) { // a new folder holds none
+		folders, err := loadNodeFolders(held)
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range folders {
+			if !node.ListedIn(node.Roster) { // the entry is its successor's
+				continue
+			}
+			host := node.Self().Machine()
+			if f.Host = cmp.Or(f.Host, host); !strings.EqualFold(f.Host, host) {
+				return nil, usagef("the roster has %s at %s, and not at %s: a machine joins with its nodes' host", node.Dir, host, f.Host)
+			}
+		}
+		invitation = joining.InviteLike(folders)
+	}
 	if len(args) > 0 {
 		return joining.ReadInvitation(args[0])
 	}
-	held, _ := config.NodeDirs(dir) // a new folder holds none
-	if len(held) == 0 || config.IsMachine(dir) {
-		return nil, nil
-	}
-	folders, err := loadNodeFolders(held)
-	if err != nil {
-		return nil, err
-	}
-	return joining.InviteLike(folders), nil
+	return invitation, nil
 }
 
 // open makes the machine's folder, unless it has joined with these flags before.

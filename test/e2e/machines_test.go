@@ -197,6 +197,7 @@ func TestAMachineWithCopiedFoldersJoinsLater(t *testing.T) {
 		f.awaitAll()
 		f.spend(exitDone, 1, 1, "--token", token)
 
+		f.ask(exitUsage, "join", "--dir", f.home(1), "--host", hostOf(2)).fails("its nodes' host")
 		line := f.join(1)
 		f.halt(1)
 		f.run(1)
