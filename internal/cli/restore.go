@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/backup"
 	"keelstone.example/keelstone/internal/sys/sudo"
@@ -73,7 +75,11 @@ func describeRestore(r backup.Restored, dir string) string {
 	case roster.Aggregator:
 		lines = append(lines, waitsForPeers)
 	}
-	return strings.Join(append(lines, "start it with: keelstone node "+dir), "\n")
+	start := "start it with: keelstone node " + dir
+	if machine := filepath.Dir(filepath.Clean(dir)); config.IsMachine(machine) {
+		start = fmt.Sprintf("its machine's service starts it; if you stopped it, run: keelstone machine start %s --dir %s", filepath.Base(dir), shellWord(machine))
+	}
+	return strings.Join(append(lines, start), "\n")
 }
 
 // readBackup gives read the named file, or standard input, and shows its progress.
