@@ -51,7 +51,7 @@ type sweeper struct {
 	hasData func(context.Context, roster.Node) bool
 }
 
-func (s *sweeper) run(ctx context.Context, folder func() *config.Folder, moving sync.Locker) {
+func (s *sweeper) run(ctx context.Context, folder func() *config.Folder, moving *sync.Mutex) {
 	for range loop.Ticks(ctx, sweepEvery) {
 		if err := s.sweep(ctx, folder, moving); err != nil {
 			s.log.Warn("cannot delete a retired folder", "error", err)
@@ -59,7 +59,7 @@ func (s *sweeper) run(ctx context.Context, folder func() *config.Folder, moving 
 	}
 }
 
-func (s *sweeper) sweep(ctx context.Context, folder func() *config.Folder, moving sync.Locker) error {
+func (s *sweeper) sweep(ctx context.Context, folder func() *config.Folder, moving *sync.Mutex) error {
 	doomed := s.own.Path(filepath.Join(setup.RetiredDir, "deleted"+disk.TempSuffix))
 	retired, _ := retiredFolders(s.own.Dir) // tend reports it
 	for _, h := range retired {
@@ -70,8 +70,10 @@ func (s *sweeper) sweep(ctx context.Context, folder func() *config.Folder, movin
 		if err := os.RemoveAll(doomed); err != nil {
 			return err
 		}
+		if !moving.TryLock() { // its holder may be waiting for a node to stop
+			return nil
+		}
 		var err error
-		moving.Lock()
 		if folder() == f && !pidfile.Held(config.PathIn(h.dir, config.PIDFile)) { // or it is judged again
 			s.log.Info("deleting a retired folder", "folder", h.dir)
 			err = config.Rename(h.dir, doomed)
