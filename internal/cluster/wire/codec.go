@@ -76,6 +76,7 @@ var ErrUnknownKind = errors.New("message of an unknown kind")
 type spec struct {
 	listing
 	typ    reflect.Type
+	layout *layout
 	rounds [][]int // the fields that hold certified rounds
 }
 
@@ -91,7 +92,7 @@ func Register[T any]() {
 	if i < 0 {
 		panic(fmt.Sprintf("wire: add %v to the list in messages.go", typ))
 	}
-	s := &spec{messages[i], typ, roundFields(typ)}
+	s := &spec{messages[i], typ, layoutOfMessage(typ), roundFields(typ)}
 	byKind[s.kind], byType[reflect.PointerTo(typ)] = s, s
 }
 
@@ -118,9 +119,18 @@ func SendsOn(sender roster.Role, lane Lane) bool {
 	})
 }
 
+const usualHead = 224 // bytes
+
 // Encode returns the two parts of m. bulk is m's own slice, not a copy.
 func Encode(m any) (head, bulk []byte, err error) {
-	head, err = marshalAfter(m, Version, specOf(m).kind)
+	s := specOf(m)
+	var ok bool
+	if value := reflect.ValueOf(m); !value.IsNil() {
+		head, ok = s.layout.append(append(make([]byte, 0, usualHead), Version, s.kind), value.Elem())
+	}
+	if !ok {
+		head, err = marshalAfter(m, Version, s.kind)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("encode %T: %w", m, err)
 	}
@@ -158,9 +168,13 @@ func Decode(sender roster.Role, head, bulk []byte) (any, error) {
 	if !slices.Contains(s.senders, sender) {
 		return nil, fmt.Errorf("a %v may not send %v", sender, s.typ)
 	}
-	m := reflect.New(s.typ).Interface()
-	if err := Unmarshal(sender, head[2:], m); err != nil {
-		return nil, fmt.Errorf("decode %v: %w", s.typ, err)
+	value := reflect.New(s.typ)
+	m := value.Interface()
+	if !s.layout.readAll(head[2:], value.Elem()) {
+		value.Elem().SetZero()
+		if err := Unmarshal(sender, head[2:], m); err != nil {
+			return nil, fmt.Errorf("decode %v: %w", s.typ, err)
+		}
 	}
 	if b, ok := m.(bulky); ok {
 		b.bulk().Data = bulk
