@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func init() {
 	addStory(LastCopies, story{archived: true, guarded: true, assents: true, plan: func(p *plan, seed uint64) {
 		stories := []func(*spares){(*spares).hideHolders, (*spares).promoteLate, (*spares).strandUnarchived, (*spares).loseTwo}
 		p.planRepairs(pair, stories[seed%uint64(len(stories))])
-		p.replicas, p.maxRate, p.sendGap = 3, 0, 150*time.Millisecond
+		p.replicas, p.maxRate, p.sendGap, p.roundLength = 3, 0, 150*time.Millisecond, 500*time.Millisecond
 	}})
 }
 
@@ -79,6 +80,7 @@ func (s *spares) storm() {
 		s.bringBack, s.loseReplicaDisk, s.loseCertifierDisk, s.loseDiskOfOtherHolder, s.stopOne, s.stopMidStep, s.isolate, s.partition,
 		s.cutLinks, s.loseMessages, s.reorderMessages, s.duplicateMessages, s.stopArchive, s.pause, s.handOver, s.blackout,
 	}
+	s.stillborn = s.Rand().IntN(3) - 1
 	menu = append(menu, oneOf(s.Rand(), s.steal, s.grow, s.split, s.loseWholeSite))
 	menu = append(menu, menu[len(menu)-1])
 	oneOf(s.Rand(), s.destroyOne, s.destroyOne, s.silenceOne, s.drain)()
@@ -143,7 +145,7 @@ func (s *spares) bringBack() {
 	}
 	s.injected("replaced-machine-back", m)
 	for _, v := range slices.Backward(s.publisher.counted) {
-		if v.Roster.Lists(m.Name, m.id.Key) && !v.Roster.Closed(m.id.Shard, m.id.Index) {
+		if v.Roster.Lists(m.Name, m.id.Key) && !closes(v.Roster, m) {
 			m.View, m.Roster = v, v.Roster
 			m.Node.Restart()
 			return
@@ -211,7 +213,7 @@ func (s *spares) hurtLearner() {
 	s.once(func() bool { return len(s.learners) > 0 }, func() {
 		p := oneOf(s.Rand(), s.learners...)
 		s.later(s.between(0, 1500*time.Millisecond), func() {
-			if !slices.Contains(s.learners, p) {
+			if !slices.Contains(s.learners, p) || p.downTo == math.MaxInt64 {
 				return
 			}
 			d := oneOf(s.Rand(), s.spell(), s.spell(), s.aboutRepairTime(), 20*time.Second)
@@ -263,7 +265,7 @@ func (s *spares) starve(d time.Duration, m *machine) (end func()) {
 	})
 }
 
-// hideHolders leaves accepted spends on two replicas. One is then destroyed, and the other cut off for long. The spares may be stolen.
+// hideHolders leaves accepted spends on two replicas. One is then destroyed, and the other cut off while the storm lasts. The spares may be stolen.
 func (s *spares) hideHolders() {
 	s.castOf(func(leader, second, third *machine) {
 		if s.Chance(0.5) {
@@ -275,7 +277,7 @@ func (s *spares) hideHolders() {
 			holders := s.some(2, []*machine{leader, second})
 			s.destroy(holders[0])
 			s.injected("only-holder-cut-off", holders[1])
-			s.cutOff(s.between(15*time.Second, 24*time.Second), holders[1])
+			s.cutOff(s.plan.stormTime, holders[1])
 		})
 	})
 }
@@ -290,7 +292,7 @@ func (s *spares) promoteLate() {
 		var heldUntil time.Duration
 		s.disrupt(s.plan.stormTime, func(p *simloop.Packet) {
 			report, isReport := p.Message.(*rosters.Report)
-			if !isReport || report.Commit == nil || !p.From.View.Roster.Closed(leaver.id.Shard, leaver.id.Index) || report.Height != p.From.View.Height() {
+			if !isReport || report.Commit == nil || !closes(p.From.View.Roster, leaver) || report.Height != p.From.View.Height() {
 				return
 			}
 			if heldUntil == 0 {

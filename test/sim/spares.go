@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type spares struct {
 	// destroyed has the replicas that will never be back.
 	destroyed []*machine
 	promoted  int
+	stillborn int  // so many of the first learners never start
 	lossless  bool // no disk is lost, so the archive may have no gap
 }
 
@@ -167,7 +169,7 @@ func (s *spares) follow(was *roster.Roster, v *roster.View) {
 		}
 	}
 	for _, m := range s.machinesWhere(func(m *machine) bool { return !m.certifies() }) {
-		if before, now := was.Closed(m.id.Shard, m.id.Index), is.Closed(m.id.Shard, m.id.Index); now && !before {
+		if before, now := closes(was, m), closes(is, m); now && !before {
 			m.troubles++
 			m.closed = true
 		} else if m.closed && !now {
@@ -175,6 +177,11 @@ func (s *spares) follow(was *roster.Roster, v *roster.View) {
 			m.closed = false
 		}
 	}
+}
+
+func closes(r *roster.Roster, m *machine) bool {
+	l, _ := r.Learner(m.id.Shard, m.id.Index)
+	return l.Closing
 }
 
 func (s *spares) addLearner(id roster.Node, v *roster.View) {
@@ -194,6 +201,10 @@ func (s *spares) addLearner(id roster.Node, v *roster.View) {
 	})
 	p.View, s.learners = v, append(s.learners, p)
 	s.saw("learners")
+	if s.stillborn > 0 {
+		s.injected("learner-never-starts", p)
+		s.stillborn, p.downTo = s.stillborn-1, math.MaxInt64
+	}
 	if holder := s.holder(id); holder != nil && p.stolen {
 		s.injected("learner-on-a-stolen-spare", p)
 		holder.rotten = true // its copy is as good as lost, so no other may be

@@ -41,7 +41,7 @@ type member struct {
 	heldAt time.Duration
 
 	// These are a learner's, and last as long as its key.
-	lagged   time.Duration // while a replica had the marks to give it
+	lagged   time.Duration // while a replica had the marks to give it, or while its place's holder was heard
 	reopened int
 }
 
@@ -79,7 +79,7 @@ func (c *copying) member(n roster.Node) *member {
 }
 
 // tick asks every member about a mark. A seat that is unsure of its marks asks nothing, and forgets the answers.
-func (c *copying) tick(mark fence.Mark, known bool) {
+func (c *copying) tick(mark fence.Mark, known bool, wanted func(shard uint16, index int) bool) {
 	now, supplied := c.env.Elapsed(), len(c.sound(-1)) > 0
 	for _, m := range c.members {
 		if !known {
@@ -90,7 +90,7 @@ func (c *copying) tick(mark fence.Mark, known bool) {
 			m.query, m.takenAt = wire.MarkQuery{Serial: c.env.Rand().Uint64() | 1, At: mark.Position(), Link: mark.Link}, now
 		}
 		c.env.Send(m.Name, new(m.query))
-		if supplied && !c.holds(m) {
+		if supplied && !c.holds(m) || !wanted(m.Shard, m.Index) {
 			m.lagged += tickEvery
 		}
 	}

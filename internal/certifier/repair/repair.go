@@ -128,7 +128,7 @@ func (s *Seat) tick() {
 	for _, shard := range s.roster.Shards() {
 		if c := s.copies[shard]; c != nil {
 			mark, known := s.cfg.Mark(shard)
-			c.tick(mark, known)
+			c.tick(mark, known, s.wanted)
 		}
 	}
 	s.plan()
