@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -265,7 +266,7 @@ func (s *spares) starve(d time.Duration, m *machine) (end func()) {
 	})
 }
 
-// hideHolders leaves accepted spends on two replicas. One is then destroyed, and the other cut off while the storm lasts. The spares may be stolen.
+// hideHolders leaves marked spends on two replicas. One is then destroyed, and the other cut off while the storm lasts. The spares may be stolen.
 func (s *spares) hideHolders() {
 	s.castOf(func(leader, second, third *machine) {
 		if s.Chance(0.5) {
@@ -273,6 +274,9 @@ func (s *spares) hideHolders() {
 		}
 		const alone = 2 * time.Second
 		s.starve(alone, third)
+		if s.Chance(0.7) { // no round takes them, so the third's tree is current, and only the marks show what it lacks
+			s.meddle(alone, func(p *simloop.Packet) { _, p.Drop = unwrap(p.Message).(*wire.SlicePart) })
+		}
 		s.later(alone-time.Millisecond, func() {
 			holders := s.some(2, []*machine{leader, second})
 			s.destroy(holders[0])

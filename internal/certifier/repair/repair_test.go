@@ -39,7 +39,7 @@ type scene struct {
 }
 
 func keyOf(what ...any) ed25519.PrivateKey {
-	seed := sha256.Sum256(fmt.Append(nil, what))
+	seed := sha256.Sum256(fmt.Append(nil, what...))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
