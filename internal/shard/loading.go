@@ -77,7 +77,7 @@ func (h loadHost) Idle() {
 	r.prover.ReleaseLookups() // the tail may have grown
 	// A replica that reloaded its tree within a term may have proposals on their
 	// way, and waits for them too: it would otherwise log their states again.
-	if r.elected != 0 && r.term == nil && r.ledger.HasWholeLog() {
+	if r.elected != 0 && r.term == nil && r.ledger.HasWholeLog() && !r.ledger.CheckUpTo(r.ledger.End()) {
 		// Gateways have kept the spends that came while nobody led, and now send them all at once.
 		r.gauges.NoteOutage(r.log.TakeVacancy(), r.env.Network.RoundLength, r.env.Elapsed())
 		r.beginTerm()

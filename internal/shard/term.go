@@ -92,7 +92,7 @@ func (h logHost) Following() {
 
 func (h logHost) Behind(need proof.Position) { h.r.loader.LogBehind(need) }
 
-func (h logHost) Vet(data, xs []byte) error { return ledger.Vet(h.r.env.Network.ID, data, xs) }
+func (h logHost) Vet(data []byte) error { return ledger.Vet(h.r.env.Network.ID, data) }
 
 func (h logHost) Premature(data []byte) bool {
 	return ledger.Premature(data, h.r.shard, h.r.env.Roster(), h.r.rounds.HeardOf())

@@ -8,31 +8,26 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
-	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
 )
 
 // spendsIn returns the spends of a leader's message, if it has any, and where their xs are.
 func spendsIn(m any) (spendbatch.Batch, *[]byte) {
-	switch m := m.(type) {
-	case *wire.Ahead:
+	if m, is := m.(*wire.Ahead); is {
 		return m.Data, &m.Xs
-	case *shardlog.Append:
-		return ledger.SpendsOf(m.Data), &m.Aid
 	}
 	return nil, nil
 }
 
-func TestOnlyNodesInTheLeadersSiteGetTheXsOfWhatItLogged(t *testing.T) {
+func TestOnlySeatsInTheLeadersSiteGetTheXsOfWhatItLogged(t *testing.T) {
 	if sigcheck.Instructions == "portable" {
 		t.Skip("this processor's check finds no xs")
 	}
 	n := newNetwork(t, 1)
 	n.certify(1, 1)
-	far := []string{roster.CertifierName(3), n.follower(0)}
+	far := []string{roster.CertifierName(3)}
 	for i, node := range n.Roster.Nodes {
 		if slices.Contains(far, node.Name) {
 			n.Roster.Nodes[i].Site = "far"
@@ -55,7 +50,7 @@ func TestOnlyNodesInTheLeadersSiteGetTheXsOfWhatItLogged(t *testing.T) {
 	spends := n.fresh(300)
 	spends[0][proof.SpendPayloadOffset]++ // so that the entry's slots are not the batch's
 	n.expect(wire.Bound, n.submit(spends...)[1:])
-	if len(sentTo) != roster.Seats+2 {
+	if len(sentTo) != roster.Seats {
 		t.Errorf("the spends went to %v", sentTo)
 	}
 }

@@ -20,7 +20,7 @@ type shardLog struct {
 	run     *run
 	leaders map[uint64]*life
 	sums    map[proof.Position]uint32
-	emptied map[proof.Position]bool // a leader that lies has sent an empty entry there too
+	forged  map[proof.Position]bool // a leader that lies has sent other data there too
 	marked  face
 	faces   []face // of twins, each of whose logs may differ
 
@@ -45,7 +45,7 @@ func (f face) spendAt(index uint64, slot int) spendbatch.Spend {
 func (r *run) logOf(shard uint16) *shardLog {
 	if r.logs[shard] == nil {
 		r.logs[shard] = &shardLog{
-			run: r, leaders: map[uint64]*life{}, sums: map[proof.Position]uint32{}, emptied: map[proof.Position]bool{},
+			run: r, leaders: map[uint64]*life{}, sums: map[proof.Position]uint32{}, forged: map[proof.Position]bool{},
 			marked: face{}, synced: map[*machine]proof.Position{},
 		}
 	}
@@ -74,7 +74,7 @@ func (l *shardLog) appended(from *machine, a *shardlog.Append) {
 		return
 	}
 	at := proof.Position{Term: a.EntryTerm, Index: a.After + 1}
-	if l.emptied[at] && len(a.Data) == 0 { // an honest follower of a liar passes it on
+	if l.forged[at] { // an honest follower of a liar passes it on
 		return
 	}
 	if sum, seen := l.sums[at]; seen {

@@ -47,11 +47,12 @@ func (r *run) forgeHistory(honest *machine) {
 			return
 		}
 		lie := *seen
-		lie.Data, lie.Sum, lie.Aid, p.Message = nil, 0, nil, &lie
+		lie.Data, lie.Sum, p.Message = nil, 0, &lie
 		if link, forged := links[lie.After]; forged && relinks {
 			lie.Previous = link
 		}
 		links[lie.After+1] = wal.Entry{Position: proof.Position{Term: lie.EntryTerm, Index: lie.After + 1}}.LinkedTo(lie.Previous).Link
+		r.logOf(liar.id.Shard).forged[proof.Position{Term: lie.EntryTerm, Index: lie.After + 1}] = true
 		r.saw("forged-entries-sent")
 	})
 	ownShard := func(subtree uint8) bool { return r.gateway.cut.Owner(subtree).Shard == honest.id.Shard }

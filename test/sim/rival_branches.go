@@ -93,12 +93,12 @@ func (b *rivalBranch) replace(p *simloop.Packet, seen *shardlog.Append) {
 		return
 	}
 	lie := *seen
-	lie.Data, lie.Sum, lie.Aid, lie.Previous, p.Message = nil, 0, nil, previous, &lie
+	lie.Data, lie.Sum, lie.Previous, p.Message = nil, 0, previous, &lie
 	b.add(proof.Position{Term: lie.Term, Index: lie.After + 1}, previous)
 }
 
 func (b *rivalBranch) add(at proof.Position, previous proof.Hash) {
-	b.entries, b.logOf(b.liar.id.Shard).emptied[at] = append(b.entries, wal.Entry{Position: at}.LinkedTo(previous)), true
+	b.entries, b.logOf(b.liar.id.Shard).forged[at] = append(b.entries, wal.Entry{Position: at}.LinkedTo(previous)), true
 	b.saw("rival-entries-sent")
 }
 

@@ -3,6 +3,7 @@ package check
 import (
 	"sync"
 
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
@@ -81,7 +82,7 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 			e.starts[slot+1] = e.starts[slot] + uint32(len(spend))
 			e.lastRound = min(e.lastRound, spend.LastRound())
 		}
-		e.digest = e.digestOf(func(int) bool { return true })
+		e.digest = attest.EntryDigest(e.raw)
 		ids, valid = ids[n:], valid[n:]
 	}
 }

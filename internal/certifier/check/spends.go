@@ -63,13 +63,13 @@ func (e *entry) spend(slot int) spendbatch.Spend {
 
 // digestOf stands for the spends in the slots that are used.
 func (e *entry) digestOf(used func(slot int) bool) proof.Hash {
-	return attest.EntryDigest(func(yield func(proof.Leaf) bool) {
-		for slot := range e.ids {
-			if used(slot) && !yield(proof.Leaf{ID: e.ids[slot], Payload: e.spend(slot).Payload()}) {
-				return
-			}
+	var spends []byte
+	for slot := range e.ids {
+		if used(slot) {
+			spends = append(spends, e.spend(slot)...)
 		}
-	})
+	}
+	return attest.EntryDigest(spends)
 }
 
 // spendBuffer holds one shard's entries above the settled cut.

@@ -76,7 +76,7 @@ func BuildSteps(shape proof.Shape, label wire.StepID, old []proof.Leaf, steps ..
 			s.Roots = append(s.Roots, overlay.Root(uint8(i)))
 		}
 		for _, e := range entries {
-			digests = append(digests, attest.EntryDigest(slices.Values(Leaves(label.Round, e))))
+			digests = append(digests, attest.EntryDigest(e.Data))
 		}
 		s.Facts = append(s.Facts, attest.Fact{
 			Round: label.Round, First: label.First, Last: label.Last,

@@ -13,7 +13,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -33,16 +32,9 @@ type Fact struct {
 	Spends        proof.Hash // the SpendsDigest of the new leaves
 }
 
-// EntryDigest stands for the leaves that one log entry makes, in its order. Their rounds are left out.
-func EntryDigest(leaves iter.Seq[proof.Leaf]) proof.Hash {
-	h, both := sha256.New(), make([]byte, 2*proof.HashSize)
-	for leaf := range leaves {
-		copy(both, leaf.ID[:])
-		copy(both[proof.HashSize:], leaf.Payload[:])
-		h.Write(both)
-	}
-	return proof.Hash(h.Sum(nil))
-}
+// EntryDigest stands for the signed spends that one log entry gives a slice, end to end and in its order. It covers
+// their signatures, so a follower whose log has the same bytes need not check those.
+func EntryDigest(spends []byte) proof.Hash { return sha256.Sum256(spends) }
 
 // SpendsDigest stands for a slice's leaves, given the EntryDigest of each entry that makes any. It is zero for none.
 func SpendsDigest(entries []proof.Hash) proof.Hash {

@@ -15,11 +15,7 @@ import (
 // committed once Marked reaches that position in the same Leading. Propose logs
 // nothing and returns false outside a Leading, while it yields, when too much
 // is unmarked or unsynced, or if data is empty or over MaxEntry.
-func (l *Log) Propose(data []byte) (proof.Position, bool) { return l.ProposeAided(data, nil) }
-
-// ProposeAided is Propose with bytes that help the followers' Vetters. Those are not stored.
-// They go only to followers in this site, and only while the entry is unmarked.
-func (l *Log) ProposeAided(data, aid []byte) (proof.Position, bool) {
+func (l *Log) Propose(data []byte) (proof.Position, bool) {
 	leads := l.told.term != 0 && l.told.term == l.establishedTerm() && !l.Yielding()
 	if !leads || len(data) == 0 || len(data) > MaxEntry {
 		return proof.Position{}, false
@@ -34,7 +30,7 @@ func (l *Log) ProposeAided(data, aid []byte) (proof.Position, bool) {
 	}
 	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data), Vouched: true}.LinkedTo(l.wal.Link(p.Index - 1))
 	l.leading.marker.Extend(l.incoming.Digest)
-	l.leading.proposed = append(l.leading.proposed, proposal{p.Index, l.env.Elapsed(), aid})
+	l.leading.proposed = append(l.leading.proposed, proposal{p.Index, l.env.Elapsed()})
 	l.drain()
 	l.startJobs()
 	return p, true

@@ -39,7 +39,6 @@ type leadState struct {
 type proposal struct {
 	index uint64
 	at    time.Duration
-	aid   []byte
 }
 
 func (l *Log) startLeading() {

@@ -136,13 +136,13 @@ func (l *Log) onPulled(from roster.Node, m *Pulled) {
 	}
 	start := s.after
 	for _, e := range entries {
-		l.vetting.add(from.Index, e.Data, nil, func() {
+		l.vetting.add(from.Index, e.Data, func() {
 			if m.Serial == s.serial && e.Index == s.after.Index+1 && l.learn(e, m.Last) {
 				s.after, s.fedAt = e.Position, l.env.Elapsed()
 			}
 		})
 	}
-	l.vetting.add(from.Index, nil, nil, func() {
+	l.vetting.add(from.Index, nil, func() {
 		if m.Serial == s.serial {
 			l.endPull(from, m, s.after != start)
 		}

@@ -261,14 +261,14 @@ func (l *Log) fromPeer(peer int, m any) {
 	case *Fetch:
 		l.onFetch(peer, m)
 	case *Fetched:
-		l.vetting.add(peer, m.Data, nil, func() { l.onFetched(peer, m) })
+		l.vetting.add(peer, m.Data, func() { l.onFetched(peer, m) })
 	}
 }
 
 // vetAppend drops an entry that was damaged on its way, for which its leader is not to blame.
 func (l *Log) vetAppend(peer int, a *Append) {
 	if len(a.Data) <= MaxEntry && disk.Checksum(0, a.Data) == a.Sum {
-		l.vetting.add(peer, a.Data, a.Aid, func() { l.onAppend(peer, a) })
+		l.vetting.add(peer, a.Data, func() { l.onAppend(peer, a) })
 	}
 }
 

@@ -34,7 +34,6 @@ type Append struct {
 	Mark      uint64     `cbor:"4,keyasint"` // as in a heartbeat
 	EntryTerm uint64     `cbor:"5,keyasint"` // zero if there is no entry
 	Sum       uint32     `cbor:"6,keyasint"`
-	Aid       []byte     `cbor:"7,keyasint,omitempty"` // see ProposeAided
 	Previous  proof.Hash `cbor:"8,keyasint,omitzero"`  // the link of After: see links.go
 	Unlinked  bool       `cbor:"9,keyasint,omitempty"` // the entry is an earlier release's
 	wire.Bulk

@@ -1,9 +1,6 @@
 package shardlog
 
 import (
-	"cmp"
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -97,17 +94,7 @@ func (l *Log) sendAppend(peer int, after uint64, e wal.Entry) {
 		l.env.Send(l.names[peer], &Append{
 			Term: l.wal.Term(), AfterTerm: previous.Term, After: after, Mark: l.Marked().Index,
 			Previous: e.Previous, Unlinked: e.Index > 0 && e.Link.IsZero(),
-			EntryTerm: e.Term, Sum: e.Sum, Aid: l.aidFor(peer, e.Index), Bulk: wire.Bulk{Data: e.Data},
+			EntryTerm: e.Term, Sum: e.Sum, Bulk: wire.Bulk{Data: e.Data},
 		})
 	}
-}
-
-// aidFor returns what a follower gets of the aid that an entry was proposed with.
-func (l *Log) aidFor(peer int, index uint64) []byte {
-	proposed := l.leading.proposed
-	i, found := slices.BinarySearchFunc(proposed, index, func(p proposal, index uint64) int { return cmp.Compare(p.index, index) })
-	if !found || proposed[i].aid == nil || !l.env.Roster().SameSite(l.env.Name, l.names[peer]) {
-		return nil
-	}
-	return proposed[i].aid
 }

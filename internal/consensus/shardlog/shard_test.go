@@ -194,7 +194,7 @@ func (r *replica) Leading(term uint64) {
 }
 
 // Vet refuses what says that it is false.
-func (r *replica) Vet(data, _ []byte) error {
+func (r *replica) Vet(data []byte) error {
 	if bytes.HasPrefix(data, []byte("false")) {
 		return errors.New("it says so")
 	}

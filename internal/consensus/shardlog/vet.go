@@ -21,8 +21,7 @@ const (
 // Vetter is the host's judge of the entries that peers send.
 type Vetter interface {
 	// Vet says why no honest leader would ever log the data. It runs in a job.
-	// The aid may be missing or false, so the verdict must not depend on it.
-	Vet(data, aid []byte) error
+	Vet(data []byte) error
 	// Premature reports whether no honest leader would have logged it yet, for all that this
 	// replica knows. It may only be behind, so the entry is dropped, and its leader sends it again.
 	Premature(data []byte) bool
@@ -49,7 +48,6 @@ type vetQueue struct {
 
 type arrival struct {
 	data    []byte
-	aid     []byte
 	take    func()
 	vetted  bool
 	verdict error
@@ -63,7 +61,7 @@ func (v *vetting) ban(peer int, why error) {
 }
 
 // add calls take if the host approves of the data, in the order in which the peer's messages came.
-func (v *vetting) add(peer int, data, aid []byte, take func()) {
+func (v *vetting) add(peer int, data []byte, take func()) {
 	if v.vetter == nil {
 		take()
 		return
@@ -72,8 +70,8 @@ func (v *vetting) add(peer int, data, aid []byte, take func()) {
 	if len(q.waiting) >= maxQueued || q.bytes >= maxBacklog {
 		return
 	}
-	q.waiting = append(q.waiting, &arrival{data: data, aid: aid, take: take, vetted: len(data) == 0})
-	q.bytes += len(data) + len(aid)
+	q.waiting = append(q.waiting, &arrival{data: data, take: take, vetted: len(data) == 0})
+	q.bytes += len(data)
 	v.advance(peer)
 }
 
@@ -91,7 +89,7 @@ func (v *vetting) advance(peer int) {
 	taken := slices.Clone(q.waiting[:ready])
 	q.waiting, q.started = slices.Delete(q.waiting, 0, ready), q.started-ready
 	for _, a := range taken {
-		q.bytes -= len(a.data) + len(a.aid)
+		q.bytes -= len(a.data)
 		switch {
 		case v.banned(peer):
 		case a.verdict != nil:
@@ -104,7 +102,7 @@ func (v *vetting) advance(peer int) {
 
 func (v *vetting) start(a *arrival) {
 	v.jobs++
-	v.env.Go(func() { a.verdict = v.vetter.Vet(a.data, a.aid) }, func() {
+	v.env.Go(func() { a.verdict = v.vetter.Vet(a.data) }, func() {
 		v.jobs--
 		a.vetted = true
 		v.jobEnded()

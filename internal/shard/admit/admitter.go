@@ -111,7 +111,9 @@ func Start(env loop.Env, cfg Config) *Admitter {
 		// A state is logged again only once its earlier entry has expired.
 		b := &batch{Entry: e, inherited: true}
 		for i := range e.Leaves {
-			a.pending.add(b, i)
+			if !e.Forged(i) {
+				a.pending.add(b, i)
+			}
 		}
 		a.batches = append(a.batches, b)
 		a.backlog += e.Weight()

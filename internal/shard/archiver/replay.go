@@ -33,13 +33,19 @@ func (v view) added(parent, round chain.Round) ([]candidate, error) {
 	if idle(parent, round, span) {
 		return nil, nil
 	}
-	candidates, err := v.candidates(span, v.span(round).Index, number)
+	count, err := v.count(span, number)
 	if err != nil {
 		return nil, err
 	}
-	count, err := v.count(span, number)
-	if err != nil || count == len(candidates) {
+	candidates, err := v.candidates(span, v.span(round).Index, number, false)
+	if err != nil || count == len(candidates) { // every spend won, so the seats have checked them all
 		return candidates, err
+	}
+	if candidates, err = v.candidates(span, v.span(round).Index, number, true); err != nil {
+		return nil, err
+	}
+	if candidates = slices.CompactFunc(candidates, func(a, b candidate) bool { return a.id == b.id }); count == len(candidates) {
+		return candidates, nil
 	}
 	taken := make(map[proof.Hash]bool, count)
 	err = v.scan(span, number, number, func(leaf *proof.Leaf) { taken[leaf.ID] = true })
@@ -50,9 +56,9 @@ func (v view) added(parent, round chain.Round) ([]candidate, error) {
 	return candidates, err
 }
 
-// candidates returns the first spend of each state that the log offers a round,
-// from span's position up to an index, in ID order.
-func (v view) candidates(span ledger.Span, upTo, round uint64) ([]candidate, error) {
+// candidates returns the spends that the log offers a round, from span's position up to an index,
+// by ID and then in the log's order. With check, it leaves out any that is forged.
+func (v view) candidates(span ledger.Span, upTo, round uint64, check bool) ([]candidate, error) {
 	var logged []candidate
 	var ids []proof.Hash
 	for after := span.Index; after < upTo; {
@@ -67,6 +73,9 @@ func (v view) candidates(span ledger.Span, upTo, round uint64) ([]candidate, err
 		}
 		for _, e := range entries {
 			offered := ledger.Offered(e.Data, round)
+			if check {
+				offered = ledger.Signed(v.env.Network.ID, offered)
+			}
 			count, _ := offered.Count()
 			ids = slices.Grow(ids[:0], count)[:count]
 			hashbatch.StateIDs(offered, ids)
@@ -78,7 +87,7 @@ func (v view) candidates(span ledger.Span, upTo, round uint64) ([]candidate, err
 		}
 		after += uint64(len(entries))
 	}
-	return slices.CompactFunc(sortByID(logged), func(a, b candidate) bool { return a.id == b.id }), nil
+	return sortByID(logged), nil
 }
 
 // sortByID is a stable sort. It moves small keys, and each candidate only once.

@@ -3,12 +3,13 @@ package cosign
 import (
 	"cmp"
 	"errors"
+	"maps"
 
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
 )
 
-// lookUp signs a passage that leaves out some of the log's spends, if the tree shows that just those
+// lookUp signs a passage that leaves out some of the log's spends, if the tree and their signatures show that just those
 // lose. A tree that is behind finds too few losers, never too many, and the leader asks again.
 func (s *Signer) lookUp(a asked) {
 	l, p := s.ledger(), a.Passage
@@ -20,8 +21,10 @@ func (s *Signer) lookUp(a asked) {
 		return
 	}
 	s.looksUp = l
+	checked := maps.Clone(s.checked)
+	maps.DeleteFunc(checked, func(index uint64, _ *ledger.Entry) bool { return index <= p.From.Index })
 	l.Run(func() error {
-		entries, err := s.parse(p.From.Index, p.To.Index)
+		entries, stored, err := s.check(p.From.Index, p.To.Index, checked)
 		added, digest := ledger.Winners(entries, p.Round, func(id proof.Hash) bool {
 			if !view.Span.Has(id[0]) {
 				return false
@@ -32,13 +35,13 @@ func (s *Signer) lookUp(a asked) {
 			_, _, spent, failed := view.Snapshot.ReadAndProve(id)
 			err = cmp.Or(err, failed)
 			return !spent
-		})
+		}, func(e *ledger.Entry) []byte { return stored[e.At.Index] })
 		if err == nil && (added != p.Added || digest != p.Spends) {
 			err = errors.New("this replica's tree does not show that they lose")
 		}
 		return err
 	}, func(err error) {
-		s.looksUp = nil
+		s.looksUp, s.checked = nil, checked
 		if err != nil {
 			s.env.Log.Warn("the leader leaves spends of the log out of a round", "leader", a.by, "round", p.Round, "error", err)
 			return
@@ -47,14 +50,24 @@ func (s *Signer) lookUp(a asked) {
 	})
 }
 
-// parse runs in a job. It returns the entries after one index and up to another.
-func (s *Signer) parse(after, upTo uint64) (entries []*ledger.Entry, err error) {
+// check runs in a job. It returns the entries after one index and up to another, with their signatures checked, and their data by index.
+func (s *Signer) check(after, upTo uint64, checked map[uint64]*ledger.Entry) (entries []*ledger.Entry, stored map[uint64][]byte, err error) {
+	stored = map[uint64][]byte{}
 	for after < upTo {
-		read, err := s.read(after, upTo)
+		read, err := s.readStored(after, upTo)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		entries, after = append(entries, read...), after+uint64(len(read))
+		for _, raw := range read {
+			if checked[raw.Index] == nil {
+				e, err := ledger.ParseEntry(raw.Position, raw.Data)
+				if err != nil {
+					return nil, nil, err
+				}
+				checked[raw.Index] = e.Checked(s.env.Network.ID, raw.Data)
+			}
+			entries, stored[raw.Index], after = append(entries, checked[raw.Index]), raw.Data, raw.Index
+		}
 	}
-	return entries, nil
+	return entries, stored, nil
 }

@@ -4,7 +4,7 @@
 // The leader asks about each step while the seats check it. A follower signs the step's
 // attest.Passage if its own marked log holds just that. It needs no tree for this, so
 // any replica that helps to keep the log can do it, even while it loads or catches up.
-// Only if the leader says that some spends lose does it look their states up: see losers.go.
+// Only if the leader says that some spends lose does it look their states up, and check signatures: see losers.go.
 package cosign
 
 import (
@@ -56,7 +56,8 @@ type Signer struct {
 	env     loop.Env
 	log     Log
 	ledger  func() Ledger
-	looksUp Ledger // whose job is under way, if any: see losers.go
+	looksUp Ledger                   // whose job is under way, if any: see losers.go
+	checked map[uint64]*ledger.Entry // by the last such job, since each step of a slice asks about them again
 	self    roster.Node
 	waiting []asked
 	busy    bool            // a job owns last
@@ -86,7 +87,7 @@ type summary struct {
 // NewSigner returns the signer of a replica that keeps this log, and has at each time that ledger.
 func NewSigner(env loop.Env, log Log, present func() Ledger) *Signer {
 	self, _ := env.Roster().Node(env.Name)
-	return &Signer{env: env, log: log, ledger: present, self: self}
+	return &Signer{env: env, log: log, ledger: present, self: self, checked: map[uint64]*ledger.Entry{}}
 }
 
 // Take takes a request, if it is from the leader.
@@ -213,9 +214,9 @@ func (s *Signer) read(after, upTo uint64) ([]*ledger.Entry, error) {
 	if i := slices.IndexFunc(s.tail, func(e *ledger.Entry) bool { return e.At.Index == after+1 }); i >= 0 {
 		return s.tail[i:min(i+int(upTo-after), len(s.tail))], nil
 	}
-	stored, err := s.log.Read(after, upTo)
-	if len(stored) == 0 {
-		return nil, errors.Join(fmt.Errorf("cannot read entry %d", after+1), err)
+	stored, err := s.readStored(after, upTo)
+	if err != nil {
+		return nil, err
 	}
 	entries := make([]*ledger.Entry, len(stored))
 	for i, e := range stored {
@@ -224,4 +225,13 @@ func (s *Signer) read(after, upTo uint64) ([]*ledger.Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// readStored is read for entries as the log has them.
+func (s *Signer) readStored(after, upTo uint64) ([]shardlog.Entry, error) {
+	stored, err := s.log.Read(after, upTo)
+	if len(stored) == 0 {
+		return nil, errors.Join(fmt.Errorf("cannot read entry %d", after+1), err)
+	}
+	return stored, nil
 }

@@ -192,7 +192,7 @@ func (h host) Loaded() {
 func (h host) Inherit(next chain.Round, done func([][]proof.Leaf)) { h.splitter.Inherit(next, done) }
 func (h host) Marked()                                             { h.ledger.Advance() }
 func (h host) Behind(need proof.Position)                          { h.loader.LogBehind(need) }
-func (h host) Vet(data, xs []byte) error                           { return ledger.Vet(h.env.Network.ID, data, xs) }
+func (h host) Vet(data []byte) error                               { return ledger.Vet(h.env.Network.ID, data) }
 
 func (h host) Premature(data []byte) bool {
 	return ledger.Premature(data, h.shard, h.env.Roster(), h.rounds.HeardOf())

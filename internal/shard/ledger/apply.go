@@ -66,6 +66,7 @@ func (l *Ledger) applyNext() bool {
 	case mayWait && (l.upkeep.behind() || l.awaitsHint()):
 	case !l.Born():
 		l.inherit(l.next)
+	case l.next.Thin() && l.CheckUpTo(span.Index):
 	default:
 		l.Build(span.Position, nil)
 	}
@@ -107,6 +108,9 @@ func (l *Ledger) commit(round chain.Round, span Span) bool {
 	}
 	for subtree := range old.Subtrees {
 		if o.Root(subtree) != round.Roots[subtree] {
+			if l.CheckUpTo(span.Index) {
+				return false
+			}
 			// Our memory or our log is wrong, so the round is copied from a peer, past that part of the log.
 			meters.Repairs.Inc()
 			l.cfg.Repairer.ReloadPast(number, fmt.Sprintf("subtree %d did not reach its certified root in round %d", subtree, number))

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -35,9 +34,10 @@ type Entry struct {
 	At       proof.Position
 	Deadline uint64       // the last round that may take its leaves
 	Leaves   []proof.Leaf // one for each spend, without a round
-	Digest   proof.Hash   // the attest.EntryDigest of those, once it is proposed
+	Digest   proof.Hash   // the attest.EntryDigest of its spends, once it is proposed
 	Record   []byte
 	Split    *wire.Split
+	forged   []bool // by slot, if a check has found any: see forged.go
 
 	// The rest is known only to the replica that proposed it.
 	ProposedAt time.Duration
@@ -66,7 +66,7 @@ func (e *Entry) Add(id proof.Hash, spend spendbatch.Spend, costly bool) {
 	}
 }
 
-// SetXs keeps the x coordinates of the spend that was added last, if they are known, for the other nodes that check it.
+// SetXs keeps the x coordinates of the spend that was added last, if they are known, for the seats that check it.
 func (e *Entry) SetXs(xs *[sigcheck.XsSize]byte) {
 	if xs == nil {
 		return
@@ -130,10 +130,6 @@ func Offered(data []byte, round uint64) spendbatch.Batch {
 	return spends
 }
 
-func (e *Entry) setDigest() {
-	e.Digest = attest.EntryDigest(slices.Values(e.Leaves))
-}
-
 // Offers reports whether the entry has spends that a round may take.
 func (e *Entry) Offers(round uint64) bool { return len(e.Leaves) > 0 && e.Deadline >= round }
 
@@ -151,7 +147,7 @@ func ParseEntry(at proof.Position, data []byte) (*Entry, error) {
 		for i, s := range spends.All() {
 			e.Leaves[i] = proof.Leaf{ID: ids[i], Payload: s.Payload()}
 		}
-		e.setDigest()
+		e.Digest = attest.EntryDigest(spends)
 	case len(data) > 2 && data[0] == entryVersion && data[1] == kindRecord:
 		e.Record = data[2:]
 	case len(data) == 5 && data[0] == entryVersion && data[1] == kindSplit:

@@ -86,10 +86,11 @@ type Ledger struct {
 	applied chain.Round
 
 	tail     tail
+	checked  uint64      // the tail's forged spends are known up to this index
 	proposed []*Entry    // by this replica, and not marked yet
 	overlays []*Overlay  // for the rounds after applied, each on the one before
 	next     chain.Round // the certified round to apply next, once read
-	building bool        // a job is forking the tree or reading next
+	building bool        // a job is forking the tree, reading next or checking signatures
 
 	subscribers  []func(Applied)
 	caughtUpPoll int // the poll whose newest round it has applied; 0 if none

@@ -159,9 +159,10 @@ func candidates(entries []*Entry, round uint64) (leaves []proof.Leaf, places []P
 		if e.Deadline < round {
 			continue
 		}
-		leaves = append(leaves, e.Leaves...)
 		for slot := range e.Leaves {
-			places = append(places, Place{uint16(i), uint16(slot)})
+			if !e.Forged(slot) {
+				leaves, places = append(leaves, e.Leaves[slot]), append(places, Place{uint16(i), uint16(slot)})
+			}
 		}
 	}
 	return leaves, places

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/shard/flow"
 )
 
@@ -100,12 +101,12 @@ func (l *Ledger) Weigh(entries []*Entry) (weight int) {
 // Propose appends an entry to the log, if the log takes it. Once it is marked it
 // joins the tail with no reading or parsing, and then marked, if not nil, is called.
 func (l *Ledger) Propose(e *Entry, marked func()) bool {
-	at, ok := l.cfg.Log.ProposeAided(e.data, e.Xs())
+	at, ok := l.cfg.Log.Propose(e.data)
 	if !ok {
 		return false
 	}
 	e.At, e.ProposedAt, e.onMarked = at, l.env.Elapsed(), marked
-	e.setDigest()
+	e.Digest = attest.EntryDigest(e.Spends())
 	l.proposed = append(l.proposed, e)
 	return true
 }

@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
@@ -16,8 +15,8 @@ import (
 // state is free, or in the shard's range: one that is not simply loses. See Winners.
 
 // Vet says why no seat would attest an entry's stored form, or no replica could parse it.
-// xs only makes that quicker: see package sigcheck.
-func Vet(network proof.Hash, data, xs []byte) error {
+// It checks signatures only in a small entry: see forged.go.
+func Vet(network proof.Hash, data []byte) error {
 	spends := SpendsOf(data)
 	count, whole := spends.Count()
 	if spends == nil || !whole {
@@ -27,12 +26,12 @@ func Vet(network proof.Hash, data, xs []byte) error {
 	if count > wire.MaxEntrySpends {
 		return fmt.Errorf("it has %d spends", count)
 	}
-	signed := make([]bool, count)
-	sigcheck.SpendsGivenXs(network, spends, xs, make([]proof.Hash, count), signed)
-	for slot, spend := range spends.All() {
-		if !signed[slot] {
+	if count <= vettedSpends {
+		if slot := slices.Index(unsigned(network, spends, count), true); slot >= 0 {
 			return fmt.Errorf("its owner did not sign spend %d", slot)
 		}
+	}
+	for slot, spend := range spends.All() {
 		if spend.LastRound() < deadlineOf(data) {
 			return fmt.Errorf("its deadline is after the last round of spend %d", slot)
 		}

@@ -1,0 +1,17 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+// These bugs are in how replicas check on doubt the signatures that they stored unchecked.
+func init() {
+	const forgedLose = "TestForgedSpendsInALargeEntryLose"
+	bugs = append(bugs,
+		plant("new-leader-checks-no-signature", "internal/shard/loading.go", ` && !r.ledger.CheckUpTo(r.ledger.End())`, ``).in(sim.ForgedSpends),
+		plant("cosigner-checks-no-signature", "internal/shard/cosign/losers.go", `e.Checked(s.env.Network.ID, raw.Data)`, `e`).in(sim.ForgedSpends),
+		plant("missed-root-raises-no-doubt", "internal/shard/ledger/apply.go", `if l.CheckUpTo(span.Index) {`, `if false {`).in(sim.ForgedSpends),
+		plant("forged-spend-is-pending", "internal/shard/admit/admitter.go", `if !e.Forged(i) {`, `if true {`).by("internal/shard", forgedLose),
+		plant("forged-spend-is-archived", "internal/shard/archiver/replay.go", `if check {`, `if false {`).by("internal/shard", forgedLose),
+		plant("digest-leaves-out-the-signatures", "internal/consensus/attest/attest.go", `return sha256.Sum256(spends)`, `return sha256.Sum256(spends[:min(len(spends), 64)])`).
+			by("internal/shard", "TestNoRoundTakesASpendWhoseSignatureOnlyTheSeatsHave"),
+	)
+}
