@@ -49,6 +49,8 @@ The draft also let a seat skip marks at a certified cut. Rounds can stand still 
 
 That is 0.23 ms a mark, and about 0.1 ms on the way to a cosignature. A busy shard makes some 21 marks a second, so at 90,000 spends a second it adds 0.05 µs to each, by calculation. The most that a shard marks is 200 a second, or 5% of a core over ten machines. An idle shard signs and verifies nothing.
 
+In three paired runs of one shard at 15,000 a second on four crowded cores, all servers took 98.5, 102.5 and 91.9 µs a spend before, and 100.6, 104.2 and 92.6 after. That is 1 to 2% at this rate, and within such runs' noise.
+
 ## Options
 
 | Option | Why not |
