@@ -245,7 +245,11 @@ func (n *node) run(ctx context.Context) (err error) {
 	case <-life.Done():
 		return context.Cause(life)
 	case <-ctx.Done():
-		n.stop()
+		if n.stopping.Swap(true) { // it is retiring, as it is whenever its machine's service stops it for that
+			<-life.Done()
+		} else {
+			n.stop()
+		}
 		return nil
 	}
 }
@@ -290,7 +294,6 @@ func (n *node) start(life context.Context, key nodeKey) (err error) {
 
 func (n *node) stop() {
 	n.log.Info("stopping")
-	n.stopping.Store(true)
 	n.keeper.Hold(nil)
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
