@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -54,14 +55,14 @@ func move(ctx context.Context, n *network) error {
 	if err != nil {
 		return err
 	}
-	old, moved := n.pid(name), make(chan error, 1)
+	learner, moved := strings.Replace(name, "aggregator", "learner", 1), make(chan error, 1)
 	go func() {
 		_, err := n.command(ctx, new(any), "move", "--dir", n.path(), "--node", name)
 		moved <- err
 	}()
-	errStart := n.daemons[0].await(ctx, func() bool { return len(moved) > 0 || n.pid(name) != 0 && n.pid(name) != old })
+	errStart := n.daemons[0].await(ctx, func() bool { return len(moved) > 0 || n.pid(learner) != 0 })
 	start := time.Now()
-	if err := errors.Join(errStart, os.RemoveAll(n.path("retired")), <-moved); err != nil {
+	if err := errors.Join(errStart, <-moved, os.RemoveAll(n.path("retired"))); err != nil {
 		return err
 	}
 	fmt.Printf("moved replica: ready in %s, peak %.0f MiB\n", since(start), peakMiB(n.pid(name)))

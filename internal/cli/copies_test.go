@@ -18,7 +18,7 @@ func TestNoReplicaRetiresOnTheWordOfOneCertifier(t *testing.T) {
 	simulateKills(t, func(t *testing.T) {
 		u := newUser(t)
 		u.up("--round 1s")
-		u.killAt("adopted", "move --node aggregator-0-2")
+		u.killAt("adopted", "move --node aggregator-0-2 --at-once")
 		old, listing := u.load("net/aggregator-0-2"), 0
 		for seat := range 7 {
 			if old.ListedIn(u.load(fmt.Sprint("net/certifier-", seat)).Roster) {
@@ -45,7 +45,7 @@ func TestTwoMovesAtOnceRetireOneReplica(t *testing.T) {
 				signed.Wait()
 			}
 		}
-		moves := []*process{u.start("move --dir net --node aggregator-0-1 --timeout 5s"), u.start("move --dir thief --node aggregator-0-2 --timeout 5s")}
+		moves := []*process{u.start("move --dir net --node aggregator-0-1 --at-once --timeout 5s"), u.start("move --dir thief --node aggregator-0-2 --at-once --timeout 5s")}
 		overtaken := 0
 		for i, move := range moves {
 			move.wait()
@@ -77,15 +77,15 @@ func TestOfTwoCopiesThatSignOneVersionOnlyOneRetiresAReplica(t *testing.T) {
 				<-overtaken
 			}
 		}
-		late := u.start("move --dir thief --node aggregator-0-1 --timeout 30s")
+		late := u.start("move --dir thief --node aggregator-0-1 --at-once --timeout 30s")
 		<-planned
-		u.killAt("adopted", "move --node aggregator-0-2")
+		u.killAt("adopted", "move --node aggregator-0-2 --at-once")
 		close(overtaken)
 		if late.wait() != exitError || u.load("net/aggregator-0-1").Retired() {
 			t.Fatal("both replicas are retired")
 		}
 		u.spend(0, 1, 1, "")
-		u.run(0, "move --dir net --node aggregator-0-2")
+		u.run(0, "move --dir net --node aggregator-0-2 --at-once")
 		u.run(0, "checker add --dir thief --seat 0")
 		u.awaitReady("aggregator-0-1")
 	})

@@ -16,7 +16,7 @@ func TestChangesSurviveACrashAtEveryStep(t *testing.T) {
 		steps []string
 	}{
 		{"split --dir net --shard 0", []string{"staged", "committed", "adopted", "published", "installed", "shown"}},
-		{"move --dir net --node aggregator-0-0", []string{"staged", "committed", "adopted", "published", "retired", "installed", "shown"}},
+		{"move --dir net --node aggregator-0-0", []string{"staged", "committed", "adopted", "published", "installed", "retired", "shown"}},
 		{"gateway remove --dir net --node gateway-0", []string{"staged", "committed", "adopted", "published", "retired", "shown"}},
 	} {
 		for _, step := range c.steps {
@@ -27,7 +27,7 @@ func TestChangesSurviveACrashAtEveryStep(t *testing.T) {
 		}
 		u.env = nil
 		u.run(0, "%s", c.line)
-		u.want(u.run(0, "roster publish --dir net"), "version", 2+i, "missing", []string{})
+		u.want(u.run(0, "roster publish --dir net"), "version", 2+i+min(i, 1)*stepsOfAMove, "missing", []string{})
 		u.want(u.spend(0, 1, 2, ""), "round", bound["round"])
 		u.spend(0, 3+i, 2, "")
 	}
@@ -37,7 +37,7 @@ func TestRotationSurvivesACrashAtEveryStep(t *testing.T) {
 	u := newUser(t)
 	u.machines("")
 	u.steal()
-	u.asThief("move --node aggregator-0-1 --host localhost", "localhost/aggregator-0-1")
+	u.asThief("move --node aggregator-0-1 --host localhost --at-once", "localhost/aggregator-0-1")
 	bound := u.spend(0, 1, 2, "")
 	for _, step := range []string{
 		"keys-staged", "keys-committed", "switched-node.key", "switched-operator.json", "switched-ca.key", "switched-network.json",

@@ -23,9 +23,11 @@ func newGrowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "grow --dir D --shard S",
 		Short: "Give a shard more replicas, while the network runs",
-		Long: `Takes a shard from three replicas to five, or from five to seven. It writes folders
-for the new ones, and waits until they have copied the tree. Five outlast the loss
-of any two machines.` + rerunHelp,
+		Long: `Takes a shard from three replicas to five or seven, and waits until all are ready. The
+new ones are learners while they copy the shard, and then join by pairs. With no --hosts,
+the certifiers choose among the spares. Five outlast the loss of any two machines.
+
+To call off a growth, ask for as many replicas as the shard has.` + rerunHelp,
 		Example: `  keelstone grow --dir net --shard 0 --hosts new-machines.txt`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := setup.CheckReplicas("--replicas", want); err != nil {
@@ -39,7 +41,9 @@ of any two machines.` + rerunHelp,
 				replicas, err := changes.Grow(ctx, o, shard, want, hosts)
 				folders := map[string]string{}
 				for _, n := range replicas {
-					folders[n.Name] = o.FolderOf(n)
+					if n.On == "" {
+						folders[n.Name] = o.FolderOf(n)
+					}
 				}
 				result := map[string]any{"shard": shard, "replicas": want, "folders": folders}
 				return result, fmt.Sprintf("shard %d has %d replicas, all ready", shard, want), err

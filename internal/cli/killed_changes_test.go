@@ -69,6 +69,8 @@ const fiveApprovers = "net/certifier-0 net/certifier-1 net/certifier-2 net/certi
 // killedChange is a command that is given once for each of its steps.
 type killedChange struct {
 	steps string
+	// further is how many rosters the seats make by themselves.
+	further uint64
 	// begin readies the network for the i-th time, and returns the command.
 	begin func(u *user, i int) string
 	// help, if set, does what the change needs of people once its folders are written.
@@ -77,13 +79,17 @@ type killedChange struct {
 
 func always(line string) func(*user, int) string { return func(*user, int) string { return line } }
 
+// stepsOfAMove close the place, and promote the learner.
+const stepsOfAMove = 2
+
 const signingSteps = "staged committed adopted published "
 
 var killedChanges = map[string]killedChange{
-	"move":        {steps: signingSteps + "retired installed shown", begin: always("move --node aggregator-0-2")},
-	"split":       {steps: signingSteps + "installed shown", begin: always("split --shard 0 --replicas 1")},
-	"gateway add": {steps: signingSteps + "installed shown", begin: always("gateway add")},
-	"checker add": {steps: signingSteps + "installed shown", begin: always("checker add --seat 1")},
+	"move":         {steps: signingSteps + "installed retired shown", further: stepsOfAMove, begin: always("move --node aggregator-0-2")},
+	"move at once": {steps: signingSteps + "retired installed shown", begin: always("move --node aggregator-0-2 --at-once")},
+	"split":        {steps: signingSteps + "installed shown", begin: always("split --shard 0 --replicas 1")},
+	"gateway add":  {steps: signingSteps + "installed shown", begin: always("gateway add")},
+	"checker add":  {steps: signingSteps + "installed shown", begin: always("checker add --seat 1")},
 	"gateway remove": {steps: signingSteps + "retired shown", begin: func(u *user, _ int) string {
 		return fmt.Sprint("gateway remove --node ", u.run(0, "gateway add --dir net")["name"])
 	}},
@@ -126,7 +132,7 @@ var killedChanges = map[string]killedChange{
 	}},
 }
 
-// play requires that the killed run, another change and a second run make two rosters in all.
+// play requires that the killed run, another change and a second run make two rosters in all, beside the seats' own.
 func (c killedChange) play(t *testing.T) {
 	u := newUser(t)
 	u.up("--round 1s")
@@ -141,7 +147,7 @@ func (c killedChange) play(t *testing.T) {
 			u.eventually("it to ask for approvals", func() bool { return strings.Contains(again.Stdout.String(), "certifier approve") || again.Done() })
 			c.help(u)
 		}
-		if code, made := again.wait(), u.rosterVersion()-before; code != 0 || made != 2 {
+		if code, made := again.wait(), u.rosterVersion()-before; code != 0 || made != 2+c.further {
 			t.Fatalf("killed at %q and run again, %s exits with %d, and the two changes have made %d rosters", step, line, code, made)
 		}
 	}
@@ -153,7 +159,7 @@ func TestAKilledChangeIsMadeOnceWhateverComesBetween(t *testing.T) {
 	t.Parallel()
 	changes := maps.Clone(killedChanges)
 	for _, step := range strings.Fields(signingSteps + "installed shown") { // a shard cannot grow that often
-		changes["grow "+step] = killedChange{steps: step, begin: always("grow --shard 0")}
+		changes["grow "+step] = killedChange{steps: step, further: 1, begin: always("grow --shard 0")}
 	}
 	for name, c := range changes {
 		t.Run(name, func(t *testing.T) { simulateKills(t, c.play) })

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -15,7 +16,7 @@ func (u *user) interruptChange(line string) {
 	u.Helper()
 	change := u.start("%s --dir net", line)
 	u.eventually("the change's folders", func() bool {
-		staged, _ := config.NodeDirs(u.path("net/operator/pending/folders"))
+		staged, _ := os.ReadDir(u.path("net/operator/staged"))
 		return strings.Contains(change.Stdout.String()+change.Stderr.String(), "wrote ") && len(staged) == 0 || change.Done()
 	})
 	if change.interrupt() == 0 {
@@ -62,8 +63,9 @@ func TestAMoveThatPublishHasFinishedDoesNotStandForTheNext(t *testing.T) {
 		u.interruptChange(move)
 		u.run(0, "roster publish --dir net")
 		u.startNodes()
+		u.eventually("the learner's promotion", func() bool { return u.run(0, "roster publish --dir net")["version"] == float64(2+stepsOfAMove) })
 		u.interruptChange(move)
-		if version := u.load("net/operator").Roster.Version; version != 3 {
+		if version := u.load("net/operator").Roster.Version; version != 3+stepsOfAMove {
 			t.Fatalf("two moves made roster version %d", version)
 		}
 	})

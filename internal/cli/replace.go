@@ -23,8 +23,9 @@ func newReplaceLostCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "replace --dir D (--site NAME | --machine HOST | --node NAME) [--hosts FILE]",
 		Short: "Replace a lost machine or site, while the network runs",
-		Long: `Shuts out every node of what is lost, writes folders for their successors on the
-machines in --hosts, and says what to copy where. It then waits until they work.
+		Long: `Gives every node of what is lost a successor on the machines in --hosts, or else on
+the spares, and waits until they work. For a machine that has not joined, it writes
+folders, and says what to copy where.
 
 A certifier keeps its key, and votes once five other certifiers' operators have
 approved its new address. Replicas, gateways and checkers get new keys. An old node
@@ -64,6 +65,6 @@ no node that it would replace is, and the new layout is as sturdy as the old.` +
 	cmd.Flags().StringSliceVar(&loss.Machines, "machine", nil, "a lost machine's `host` name; may be repeated")
 	cmd.Flags().StringSliceVar(&loss.Nodes, "node", nil, "a lost node's `name`; may be repeated")
 	cmd.Flags().Uint64Var(&loss.After, "after", 0, "the roster `version` of an interrupted replacement whose new nodes are lost too, as a repeat of it prints")
-	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of the machines that take over, as for init (not on a local network)")
+	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of the machines that take over, as for init (default: the spares)")
 	return cmd
 }

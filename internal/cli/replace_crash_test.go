@@ -16,7 +16,7 @@ func TestReplaceSurvivesACrashAtEveryStep(t *testing.T) {
 		u.signal(name, syscall.SIGKILL)
 		line += " --node " + name
 	}
-	for _, step := range []string{"staged", "committed", "adopted", "published", "retired", "installed", "retired", "retired", "installed", "shown"} {
+	for _, step := range []string{"staged", "committed", "adopted", "published", "retired", "retired", "installed", "installed", "retired", "installed", "shown"} {
 		if u.env = nil; step == "shown" {
 			u.run(0, "certifier approve --seat 6 --address %s net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-3 net/certifier-4",
 				u.load("net/certifier-6").Self().Address)

@@ -30,6 +30,6 @@ func TestANewcomerThatWasCalledOffSharesItsPortsWithNobody(t *testing.T) {
 		displaced.Nodes[len(displaced.Nodes)-1].Address = moved
 		u.check(config.WriteJSON(path, displaced))
 		u.wantRefusal("aggregator-0-2", "%s", line)
-		u.want(u.run(0, "roster show --dir net"), "version", 3)
+		u.want(u.run(0, "roster show --dir net"), "version", 3+stepsOfAMove)
 	})
 }

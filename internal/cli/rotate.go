@@ -38,7 +38,7 @@ the new file.` + rerunHelp,
 		Example: `  keelstone operator rotate --dir net`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, name := range how.Keep {
-				if _, ok := roster.ParseName(name); !ok && name != rotation.KeepArchive {
+				if _, ok := roster.ParseName(name); !ok && name != rotation.KeepArchive && !strings.HasPrefix(name, roster.MachineService.String()+"-") {
 					return usagef("--keep takes a node's name or %q, not %q", rotation.KeepArchive, name)
 				}
 			}

@@ -361,7 +361,7 @@ func TestRotationOnManyMachines(t *testing.T) {
 		u.machines("--gateways 2")
 		u.steal()
 		u.check(os.Link(u.path("net/network.json"), u.path("old.json")))
-		u.asThief("move --node aggregator-0-1 --host localhost", "localhost/aggregator-0-1")
+		u.asThief("move --node aggregator-0-1 --host localhost --at-once", "localhost/aggregator-0-1")
 		bound := u.spend(0, 1, 1, "")
 
 		// Only a file in a node's own folder changes whom it obeys.

@@ -13,7 +13,7 @@ func TestTheSameWordsReplaceASuccessorThatIsLostInTurn(t *testing.T) {
 		const name = "aggregator-0-2"
 		u := newUser(t)
 		u.up("--round 1s")
-		for _, line := range []string{"move --node " + name, "replace --node " + name} {
+		for _, line := range []string{"move --node " + name, "move --at-once --node " + name, "replace --node " + name} {
 			for _, seenToWork := range []bool{false, true} {
 				u.halt(name, syscall.SIGKILL)
 				u.killAt("shown", line)
@@ -79,8 +79,9 @@ func TestChangesThatAnEarlierReleaseLeftUnfinishedAreMadeOnce(t *testing.T) {
 		u := newUser(t)
 		u.up("--round 1s")
 		u.killAt("shown", "split --shard 0 --replicas 1")
-		u.killAt("installed", "move --node aggregator-0-2")
-		u.check(os.RemoveAll(u.path("net/operator/unreported.json")))
+		u.halt("aggregator-0-2", syscall.SIGKILL)
+		u.killAt("adopted", "move --node aggregator-0-2 --at-once")
+		u.asEarlierRelease("move aggregator-0-2 to ")
 		u.writeText("net/operator/unreported-splits.json", `{"version": 1, "shards": {"split 0 at 0": 1}}`)
 
 		u.run(0, "move --dir net --node aggregator-0-2")

@@ -1,19 +1,24 @@
 package cli
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 )
 
 // The replica comes back, and may then hold the only copy of a spend.
 func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsBack(t *testing.T) {
 	const back = "aggregator-0-2"
 	rotate := func(u *user) { u.run(0, "operator rotate --dir net") }
-	asEarlierRelease := func(u *user) { u.check(os.Remove(u.path("net/operator/pending/grounds.json"))) }
+	asEarlierRelease := func(u *user) { u.asEarlierRelease("") }
 	loseKey := func(u *user) { u.check(os.Remove(u.path("net/operator/" + config.KeyFile))) } // so no node answers at first
 	for name, next := range map[string][]func(*user){
 		"another change":                      {(*user).otherChange},
@@ -52,7 +57,7 @@ func TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsNowNeeded(t *testing.
 		u := newUser(t)
 		u.up("--round 1s")
 		u.halt(away, syscall.SIGKILL)
-		u.killAt("unshown", "move --node "+away)
+		u.killAt("unshown", "move --at-once --node "+away)
 		u.halt(lost, syscall.SIGKILL)
 		u.wantRefusal("other replicas to be ready", "replace --dir net --node %s", lost)
 		u.start("node %s", u.path("net/"+away))
@@ -91,7 +96,36 @@ func TestAKilledChangeThatNoNodeTookLetsAReplacementBeCalledOff(t *testing.T) {
 	})
 }
 
-func TestAKilledChangeOfAnEarlierReleaseIsFinishedIfItIsSafeOrWasTaken(t *testing.T) {
+// asEarlierRelease stores the last change of a killed command as the seventh release did, in other words if they are given.
+func (u *user) asEarlierRelease(request string) {
+	u.Helper()
+	var receipts struct {
+		Changes []struct {
+			operator.Change
+			Asked *struct{ Roster *roster.Roster }
+		}
+	}
+	text, err := os.ReadFile(u.path("net/operator/unreported.json"))
+	u.check(errors.Join(err, json.Unmarshal(text, &receipts), os.Remove(u.path("net/operator/unreported.json"))))
+	last, home := receipts.Changes[len(receipts.Changes)-1], u.load("net/operator")
+	last.Request = cmp.Or(request, last.Request)
+	signed := home.SignedRoster
+	if last.Asked != nil {
+		key, err := home.Key()
+		u.check(err)
+		signed, err = last.Asked.Roster.Sign(home.Network.ID, key)
+		u.check(err)
+	}
+	u.check(os.MkdirAll(u.path("net/operator/pending/folders"), 0o700))
+	u.check(config.WriteJSON(u.path("net/operator/pending/change.json"), last.Change))
+	u.writeText("net/operator/pending/roster.json", string(signed))
+	u.copyFile("net/operator/network.json", "net/operator/pending/network.json")
+	for _, n := range last.Joining {
+		u.check(os.Rename(u.path(fmt.Sprintf("net/operator/staged/%s-%x", n.Name, n.Key[:4])), u.path("net/operator/pending/folders/"+n.Name)))
+	}
+}
+
+func TestAKilledChangeOfAnEarlierReleaseIsFinishedOnlyIfItWasTaken(t *testing.T) {
 	simulateKills(t, func(t *testing.T) {
 		u := newUser(t)
 		u.up("--round 1s")
@@ -100,12 +134,15 @@ func TestAKilledChangeOfAnEarlierReleaseIsFinishedIfItIsSafeOrWasTaken(t *testin
 			key := u.load("net/" + name).PublicKey
 			u.halt(name, syscall.SIGKILL)
 			u.killAt(step, "replace --node "+name)
-			u.check(os.RemoveAll(u.path("net/operator/pending/grounds.json")))
+			u.asEarlierRelease("")
 			u.run(0, "gateway add --dir net")
-			if u.load("net/certifier-0").Roster.Lists(name, key[:]) {
-				t.Fatalf("a change that was killed at %q was called off", step)
+			if calledOff := u.load("net/certifier-0").Roster.Lists(name, key[:]); calledOff != (step == "unshown") || calledOff != (u.load("net/"+name).PublicKey == key) {
+				t.Fatalf("a change that was killed at %q was called off: %t", step, calledOff)
 			}
 			u.run(0, "replace --dir net --node %s", name)
+			if n, _ := u.load("net/operator").Roster.Node(name); len(n.FormerKeys) != 1 {
+				t.Fatalf("it has been replaced %d times", len(n.FormerKeys))
+			}
 		}
 	})
 }

@@ -75,6 +75,9 @@ func sameCommand(cmd *cobra.Command) string {
 			}
 		}
 	})
+	for _, arg := range cmd.Flags().Args() {
+		words = append(words, shellWord(arg))
+	}
 	return strings.Join(words, " ")
 }
 

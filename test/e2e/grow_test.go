@@ -19,8 +19,9 @@ func (n *network) change(args ...string) answer {
 		}
 	})
 	n.Await(args[0]+" to end", func() bool {
+		done := job.Done()
 		n.Adopt()
-		return job.Done()
+		return done
 	})
 	return n.parse(exitDone, job.Wait())
 }
@@ -52,7 +53,6 @@ func TestShardZeroGrowsWhileItServesAndThenOutlastsTwoLosses(t *testing.T) {
 		n.spend(exitDone, "before", "bob")
 		n.refusesToGrow("no shard 1", "--shard", "1")
 		n.refusesToGrow("cannot shrink", "--shard", "0", "--replicas", "1")
-		n.refusesToGrow("grow it to 5 first", "--shard", "0", "--replicas", "7")
 		n.Replicas(0)[2].Stop()
 		n.refusesToGrow("bring them back", "--shard", "0")
 		n.Replicas(0)[2].Start()
@@ -60,7 +60,7 @@ func TestShardZeroGrowsWhileItServesAndThenOutlastsTwoLosses(t *testing.T) {
 
 		n.grow(0, 5)
 		n.grow(0, 5) // changes nothing
-		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 2)
+		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 3) // the operator's, and the promotion
 		if nodes := n.client("status").list("nodes"); len(nodes) != 7+5+1 {
 			t.Errorf("status lists %d nodes", len(nodes))
 		}
@@ -82,37 +82,35 @@ func TestOnlyShardZeroHasTheSequencersReplicas(t *testing.T) {
 	})
 }
 
-// Two of three replicas answer the command's survey, and then miss its roster. They could be cut off, and still serving.
+// Two of three replicas answer the command's survey, and then fall silent. They could be cut off, and still serving.
 func TestNewcomersWaitForMostOfTheOldReplicas(t *testing.T) {
-	for _, command := range [][]string{{"grow", "--shard", "0"}, {"move", "--node", "aggregator-0-1"}} {
-		t.Run(command[0], func(t *testing.T) {
+	for _, command := range [][]string{{"grow", "--shard", "0"}, {"move", "--node", "aggregator-0-1"}, {"move", "--node", "aggregator-0-1", "--at-once"}} {
+		t.Run(strings.Join(command, " "), func(t *testing.T) {
 			n := start(t, "--round", "250ms")
 			n.AwaitReady(n.Replicas(0)...)
 			crashing := n.Program
-			crashing.Env = append(slices.Clone(n.Env), "KEELSTONE_CRASH_AT=committed")
+			crashing.Env = append(slices.Clone(n.Env), "KEELSTONE_CRASH_AT=adopted")
+			atOnce := slices.Contains(command, "--at-once")
+			n.Replicas(0)[1].MayDie()
 			if out := crashing.Run(append(command, "--dir", n.Folder())...); out.Code != 137 {
 				t.Fatalf("it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
 			}
 			away := n.Replicas(0)[:2]
 			testnet.Kill(away...)
-			if out := n.Run(append(command, "--dir", n.Folder(), "--timeout", "3s")...); out.Code != exitError || strings.Contains(out.Stdout, "wrote ") {
-				t.Fatalf("with one old replica it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
+			job := n.Go(append(command, "--dir", n.Folder(), "--timeout", "6s")...)
+			n.Await("the command to give up", func() bool {
+				n.Adopt()
+				return job.Done()
+			})
+			out, replicas := job.Wait(), n.Replicas(0)
+			if out.Code != exitError || atOnce && strings.Contains(out.Stdout, "wrote ") || len(replicas) != 3 || replicas[1] != away[1] {
+				t.Fatalf("with one old replica it exited with %d, and there are %d: %s", out.Code, len(replicas), out.Stdout+out.Stderr)
 			}
-			if command[0] == "grow" { // the third and the newcomers take over once the others can deny nothing
-				job := n.Go(append(command, "--dir", n.Folder())...)
-				n.Await("the newcomers' folders", func() bool {
-					n.Adopt()
-					return len(n.Replicas(0)) == 5
-				})
-				away[0].Start()
+			if away[0].Start(); !atOnce {
 				away[1].Start()
-				if out := job.Wait(); out.Code != exitDone {
-					t.Fatalf("it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
-				}
-			} else {
-				away[0].Start()
-				n.change(command...)
+				away[1].MayDie()
 			}
+			n.change(command...)
 			n.spend(exitDone, "after", "bob").is("outcome", "certified")
 		})
 	}

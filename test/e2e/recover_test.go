@@ -282,7 +282,7 @@ func TestAMoveWaitsWhileItsReplicaAloneHasUnarchivedSpends(t *testing.T) {
 		}
 
 		replicas[2].MayDie()
-		move := n.Go("move", "--dir", n.Folder(), "--node", replicas[2].Name, "--json")
+		move := n.Go("move", "--dir", n.Folder(), "--node", replicas[2].Name, "--at-once", "--json")
 		n.Await("the move to wait", func() bool { return move.Stderr.String() != "" })
 		if said := move.Stderr.String(); !strings.Contains(said, "waiting for the archive") {
 			t.Fatalf("it said %q", said)

@@ -48,6 +48,7 @@ func (e *episode) change(expected int, meanwhile func(joined []*node), args ...s
 		meanwhile(joined)
 	}
 	e.Await("the command to end", job.Done)
+	e.Adopt() // learners have their replicas' names now
 	if out := job.Wait(); out.Code != 0 {
 		e.Fatalf("keelstone %s exited with %d: %s", args[0], out.Code, out.Stderr)
 	}

@@ -13,9 +13,11 @@ func init() {
 		plant("seats-ask-for-no-approval", chainJudgeFile, `err = s.cfg.Approves(now, next)`, `_ = s.cfg.Approves(now, next)`).in(sim.StolenKeys),
 		plant("liars-rejoin-at-will", chainJudgeFile, `admissionEvery   = time.Minute`, `admissionEvery   = time.Millisecond`).in(sim.EndlessGenerations),
 
-		plant("overtaken-change-is-carried-out", operatorFolder+"/change.go", `if !c.isIn(o.View) {`, `if false {`).by(commands, "TestTwoMovesAtOnceRetireOneReplica"),
-		plant("killed-change-is-sent-unchecked", operatorFolder+"/grounds.go", `case hold:`, `case hold || true:`).
-			by(commands, "TestAKilledChangeThatNoNodeTookShutsOutNoReplicaThatIsNowNeeded"),
+		plant("overtaken-change-is-carried-out", operatorFolder+"/change.go", `if !r.isIn(o.View) {`, `if false {`).by(commands, "TestTwoMovesAtOnceRetireOneReplica"),
+		plant("move-shuts-out-first", operatorFolder+"/changes/move.go", `direct := atOnce ||`, `direct := true ||`).
+			by(commands, "TestAMoveKeepsTheOldReplicaUntilItsLearnerHasCaughtUp"),
+		plant("thiefs-roster-passes-for-a-step", operatorFolder+"/follow.go", `foreign := view.Origin() != origin ||`, `foreign := view.Origin() != origin && false ||`).
+			by(commands, "TestARotationKeepsWhatTheSeatsRepairedAndNotWhatAThiefDid"),
 		plant("old-backup-forgets-when-its-archive-was-left", operatorFolder+"/archive_former.go", `case next.ArchiveSince > 0:`, `case false:`).
 			by(commands, "TestARecoveryFromAnOldBackupAsksForNoArchiveThatWasLeftLongAgo"),
 	)

@@ -57,6 +57,8 @@ type Network struct {
 	Program
 	Dir   string
 	nodes map[string]*Node
+	// succeeded has the keys of replicas whose learners have taken their names. Their folders may still be in place.
+	succeeded map[string]bool
 }
 
 // Start makes a network and waits until every node is ready. t's cleanup stops it.
@@ -102,6 +104,9 @@ func (n *Network) Adopt() (started []*Node) {
 		node := &Node{network: n, Dir: filepath.Dir(file)}
 		if data, err := os.ReadFile(file); err != nil || json.Unmarshal(data, node) != nil {
 			continue // a move is replacing it
+		}
+		if node.Name = nameNow(node); n.followsLearner(node) {
+			continue
 		}
 		if known := n.nodes[node.Name]; known == nil || known.Key != node.Key || known.Address != node.Address {
 			if known != nil {

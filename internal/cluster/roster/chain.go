@@ -60,7 +60,7 @@ type Chain struct {
 	Newest Chosen   `json:"newest"`
 	// Installed is empty until the newest entry counts.
 	Installed Votes `json:"installed,omitempty"`
-	// Signed is the newest entry's roster, which has no signature if a Step made it. It may be left out for a node that has it.
+	// Signed is the newest entry's roster, which has no signature if the seats derived it. It may be left out for a node that has it.
 	Signed []byte `json:"signed_roster"`
 }
 
@@ -95,6 +95,14 @@ type View struct {
 	Chain
 	// Roster lists the entry's operator's key, even if a former one signed it.
 	Roster *Roster
+}
+
+// Origin is the hash of the last roster that the operator signed whole. Only steps and approved certifiers have changed it since.
+func (v *View) Origin() proof.Hash {
+	if v.Roster.DerivedFrom != (proof.Hash{}) {
+		return v.Roster.DerivedFrom
+	}
+	return HashOf(v.Signed)
 }
 
 // Unchained returns the view of a node that has only a roster, at height 0.
@@ -216,7 +224,7 @@ func (c *Chain) open() (*Roster, error) {
 // UnderOperator returns the roster as it stands once the operator has this key. Whatever a thief made of it, the key can reach every node.
 func (r *Roster) UnderOperator(key proof.PublicKey) *Roster {
 	under := r.Next()
-	under.Version, under.Steps = r.Version, r.Steps
+	under.Version, under.Steps, under.DerivedFrom = r.Version, r.Steps, r.DerivedFrom
 	if !r.Lists(OperatorName, key[:]) {
 		nobodys := sha256.Sum256(key[:])
 		for i := range under.Nodes { // the new key is no secret

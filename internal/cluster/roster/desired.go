@@ -30,6 +30,8 @@ type Desired struct {
 	Departures []Departure `json:"departures,omitempty"`
 	// Draining names the machines that are to have no replica, as Node.Home does.
 	Draining []string `json:"draining,omitempty"`
+	// Reserved has the addresses, on machines that have joined, of certifiers that wait for approval. No step gives their slots away.
+	Reserved []string `json:"reserved,omitempty"`
 	// RepairAfter is how long a replica may be silent before a spare takes its place. Zero is DefaultRepairAfter.
 	RepairAfter time.Duration `json:"repair_after_ns,omitempty"`
 }
@@ -54,12 +56,12 @@ func (d Desired) IsZero() bool { return d.Equal(Desired{}) }
 // Equal reports whether two ask for the same.
 func (d Desired) Equal(other Desired) bool {
 	return slices.Equal(d.Growth, other.Growth) && slices.Equal(d.Departures, other.Departures) &&
-		slices.Equal(d.Draining, other.Draining) && d.RepairAfter == other.RepairAfter
+		slices.Equal(d.Draining, other.Draining) && slices.Equal(d.Reserved, other.Reserved) && d.RepairAfter == other.RepairAfter
 }
 
 // Clone returns a copy that shares nothing.
 func (d Desired) Clone() Desired {
-	return Desired{slices.Clone(d.Growth), slices.Clone(d.Departures), slices.Clone(d.Draining), d.RepairAfter}
+	return Desired{slices.Clone(d.Growth), slices.Clone(d.Departures), slices.Clone(d.Draining), slices.Clone(d.Reserved), d.RepairAfter}
 }
 
 // RepairAfter is Desired.RepairAfter, or its default.

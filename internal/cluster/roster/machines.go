@@ -208,6 +208,11 @@ func (r *Roster) freeSlots(m Machine) (free []int) {
 			taken[portOf(n.Address)], taken[portOf(n.Admin)] = true, true
 		}
 	}
+	for _, address := range r.Desired.Reserved {
+		if strings.EqualFold(Node{Address: address}.Machine(), m.Host) {
+			taken[portOf(address)] = true
+		}
+	}
 	for slot := range m.Ports.Slots() {
 		if port := m.Ports.clientPort(slot); !taken[port] && !taken[port+1] && !taken[port+2] {
 			free = append(free, slot)

@@ -236,8 +236,7 @@ func (f *Founding) apply(network proof.Hash, _, next *View) error {
 
 func (c *Change) apply(network proof.Hash, now, next *View) error {
 	e := now.Entry()
-	overtaken := c.Replaces != e.Roster
-	if overtaken && !c.outlasts(now) {
+	if c.Replaces != e.Roster && !c.outlasts(now) {
 		return fmt.Errorf("the roster does not follow version %d: %w", e.Version, ErrOutdated)
 	}
 	if !e.Operator.Verify(c.statement(network), c.Signature) {
@@ -247,8 +246,8 @@ func (c *Change) apply(network proof.Hash, now, next *View) error {
 	if err := next.setRoster(network, c.Roster); err != nil {
 		return err
 	}
-	if overtaken {
-		if err := next.rebaseSeats(now, held); err != nil {
+	if c.SeatsOnly {
+		if err := next.takeSeats(now, held); err != nil {
 			return err
 		}
 	}
@@ -269,21 +268,27 @@ func (c *Change) apply(network proof.Hash, now, next *View) error {
 
 // outlasts reports whether nothing but steps has come since the roster that a change of seats was made for.
 func (c *Change) outlasts(now *View) bool {
-	if !c.SeatsOnly || now.Roster.Steps == 0 || now.AwaitsRoster() {
+	if !c.SeatsOnly || now.Roster.Steps == 0 {
 		return false
 	}
 	version := Unverified(c.Roster).Version
 	return now.Roster.SignedVersion() < version && version <= now.Roster.Version
 }
 
-// rebaseSeats puts the certifiers of a Successor's roster into the one that follows now's. held is who had the seats before that roster was set.
-func (v *View) rebaseSeats(now *View, held [Seats]Holder) error {
+// takeSeats keeps only the certifiers of a Successor's roster, and puts them into the one that follows now's. held is who had the seats before.
+func (v *View) takeSeats(now *View, held [Seats]Holder) error {
+	if now.AwaitsRoster() || v.Roster.Version > now.Roster.Version+1 || v.Roster.Version <= now.Roster.SignedVersion() {
+		return fmt.Errorf("the change of seats: %w", ErrOutdated)
+	}
 	r := now.Roster.Next()
 	for _, n := range v.Roster.Certifiers() {
 		r.Put(n)
 	}
+	if err := r.Check(); err != nil {
+		return err
+	}
 	v.Entry().Seats = held
-	return v.derive(r)
+	return v.derive(now, r)
 }
 
 func (r *Rotation) apply(network proof.Hash, now, next *View) error {
@@ -309,8 +314,8 @@ func (v *View) setRoster(network proof.Hash, signed []byte) error {
 	if !r.Lists(OperatorName, e.Operator[:]) {
 		return errors.New("only a rotation can change the operator's key")
 	}
-	if r.Steps != 0 {
-		return errors.New("a roster that the operator signs counts no steps")
+	if r.Steps != 0 || r.DerivedFrom != (proof.Hash{}) { // it would pass for another's work
+		return errors.New("a roster that the operator signs cannot say that the seats derived it")
 	}
 	e.SetRoster(r, signed)
 	v.Roster, v.Signed = r, signed
@@ -318,7 +323,8 @@ func (v *View) setRoster(network proof.Hash, signed []byte) error {
 }
 
 // derive makes a Successor name a roster that the seats have worked out. It has no signature: the entry's votes vouch for its hash.
-func (v *View) derive(r *Roster) (err error) {
+func (v *View) derive(now *View, r *Roster) (err error) {
+	r.DerivedFrom = now.Origin()
 	if v.Signed, err = r.unsigned(); err != nil {
 		return err
 	}

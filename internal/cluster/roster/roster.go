@@ -203,6 +203,8 @@ type Roster struct {
 	Desired  Desired   `json:"desired,omitzero"`
 	// Steps counts the versions since the last that the operator asked for.
 	Steps uint64 `json:"steps,omitempty"`
+	// DerivedFrom is set in a roster that the seats have derived. It is the hash of the last that the operator signed whole.
+	DerivedFrom proof.Hash `json:"derived_from,omitzero"`
 
 	index *index
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 
@@ -91,7 +90,7 @@ func (s *Step) apply(network proof.Hash, now, next *View) error {
 		return err
 	}
 	r.Steps = now.Roster.Steps + 1
-	return next.derive(r)
+	return next.derive(now, r)
 }
 
 // After returns the roster that a step makes of r, or says which rule it breaks. It does not verify the step's offer.
@@ -206,15 +205,16 @@ func (r *Roster) CheckSpare(m Machine, shard uint16, index int) error {
 	return nil
 }
 
-// SharesMachine reports whether a node runs on m. One that was there before m joined is known by its host,
-// unless several machines have joined with that host, as they do when one computer plays them all.
+// SharesMachine reports whether a node runs on m. One that was there before m joined is known by its host.
 func (r *Roster) SharesMachine(n Node, m Machine) bool {
 	if n.On != "" || !strings.EqualFold(n.Machine(), m.Host) {
 		return n.On == m.Name
 	}
-	ip := net.ParseIP(m.Host)
-	return ip == nil || !ip.IsLoopback()
+	return !m.IsLocal()
 }
+
+// IsLocal reports whether m is one of those that a single computer plays, for a trial.
+func (m Machine) IsLocal() bool { return m.Host == "127.0.0.1" }
 
 func (r *Roster) setClosing(learner Node, closing bool) error {
 	other := func(n Node) bool { return n.Closing && n.Index != learner.Index }

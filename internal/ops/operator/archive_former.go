@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -53,5 +52,3 @@ func (h *Home) noteFormerArchive(place string, round uint64, sure bool) error {
 
 // ArchiveRequest begins the Request of a change to the archive's place.
 const ArchiveRequest = "archive to "
-
-func (c *Change) setsArchive() bool { return strings.HasPrefix(c.Request, ArchiveRequest) }

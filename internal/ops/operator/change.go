@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -22,95 +23,120 @@ const (
 	readyPatience = 30 * time.Second
 )
 
-// Begin plans and publishes a change, or returns the one that an earlier run began.
-// Any change that was left half done is first carried through or called off.
+// Begin plans a change and has the seats grant it, or returns the one that they granted to an earlier run.
+// plan may be called again, on a new draft.
 func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Change, error) {
-	o.Request = request
-	pending, err := o.Resume(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if earlier, err := o.repeats(ctx); earlier != nil || err != nil {
-		return earlier, err
-	}
-	if pending != nil && pending.Request == request && len(pending.Joining) > 0 { // it is over, so Progress must not take it for this one
-		if err := o.Forget(); err != nil {
+	o.Ask(request)
+	for {
+		s, err := o.Settle(ctx)
+		if err != nil {
 			return nil, err
 		}
+		if earlier, err := o.repeats(s); earlier != nil || err != nil {
+			return earlier, err
+		}
+		d, err := o.planWhenReady(ctx, s, plan)
+		if err == nil {
+			err = o.Commit(d)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// The seats' own steps, or an earlier run's request, are no reason to give up.
+		o.sawForeign = false
+		if err = o.Enact(ctx, d); !errors.Is(err, ErrOvertaken) || o.sawForeign || ctx.Err() != nil {
+			return &d.Change, err
+		}
 	}
-	d, err := o.planWhenReady(ctx, request, plan)
-	if err != nil {
-		return nil, err
-	}
-	if err := o.CommitChecked(d, d.survey); err != nil {
-		return nil, err
-	}
-	return o.Enact(ctx)
 }
+
+// Ask says what this command is for, as in Change.Request.
+func (o *Operator) Ask(request string) { o.Request, o.current = request, o.receipts.last(request) }
 
 // ErrTooFewReady ends a plan's complaint that the change would stop rounds or endanger data.
 var ErrTooFewReady = errors.New("bring them back first")
 
 // planWhenReady gives running nodes a while to become ready, if the plan needs more that are.
 // On a busy machine they lag for a moment, most of all just after another change.
-func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(*Draft, *Survey) error) (*Draft, error) {
-	var complaint error
-	for giveUp := time.Now().Add(readyPatience); ; time.Sleep(PollEvery) {
-		survey, err := o.Survey(ctx)
-		if ctx.Err() != nil && complaint != nil {
-			return nil, complaint
-		}
-		if err != nil {
+func (o *Operator) planWhenReady(ctx context.Context, s *Survey, plan func(*Draft, *Survey) error) (*Draft, error) {
+	for giveUp := time.Now().Add(readyPatience); ; {
+		if err := o.ListAllGateways(o.Roster); err != nil {
 			return nil, err
 		}
-		if err := errors.Join(o.ListAllGateways(o.Roster), o.placeSeats(ctx, false)); err != nil {
-			return nil, err
+		d := o.NewDraft(ctx, o.Request)
+		complaint := plan(d, s)
+		if complaint == nil {
+			complaint = o.checkVoters(ctx, s)
 		}
-		d := o.NewDraft(request)
-		err = plan(d, survey)
-		if err == nil {
-			err = o.checkVoters(ctx, survey)
-		}
-		d.survey, complaint = survey, err
 		switch {
 		case time.Now().After(giveUp):
-			return d, err
-		case errors.Is(err, ErrTooFewReady) && !survey.ReadyOrDown(o.Roster.Servers()):
+			return d, complaint
+		case errors.Is(complaint, ErrTooFewReady) && !s.ReadyOrDown(o.Roster.Servers()):
 			o.Waiting("waiting for the running nodes to be ready")
-		case errors.Is(err, ErrUnarchived):
+		case errors.Is(complaint, ErrUnarchived):
 			o.Waiting("waiting for the archive to catch up")
 		default:
-			return d, err
+			return d, complaint
+		}
+		time.Sleep(PollEvery)
+		var err error
+		if s, err = o.Settle(ctx); ctx.Err() != nil {
+			return nil, complaint
+		} else if err != nil {
+			return nil, err
 		}
 	}
 }
 
-// CommitChecked is Commit for a change that a survey has allowed. A later command checks it again before it publishes it.
-func (o *Operator) CommitChecked(d *Draft, s *Survey) error {
-	d.survey = s
-	return o.Commit(d)
+// Commit checks and signs a draft, and stores its new folders and its receipt. No seat hears of it until Enact, and only this
+// run can call that: a later one plans afresh, on what it finds then. The certifiers that need approval are left out of its roster.
+func (o *Operator) Commit(d *Draft) (err error) {
+	d.Roster.StrikeOut(o.Roster)
+	if err := errors.Join(o.checkNext(d.Roster), o.CheckSites(d), o.Abandon()); err != nil {
+		return err
+	}
+	next := d.Roster.Next()
+	next.Version, next.Desired.Reserved = d.Roster.Version, nil
+	for _, a := range needingApproval(o.Roster, d.Roster, o.Committee()) {
+		if next.Put(a.Replaces); has(d.newcomers(), a.Node) {
+			d.Awaited = append(d.Awaited, a)
+		}
+		if a.Node.On != "" {
+			next.Desired.Reserved = append(next.Desired.Reserved, a.Node.Address)
+		}
+	}
+	r := receipt{Change: d.Change, RosterVersion: o.Roster.Version, Asked: &asked{Gateways: d.Network.Gateways}}
+	if len(d.Awaited) == 0 || !next.SaysSameAs(o.Roster) {
+		if d.signed, err = next.Sign(o.Network.ID, o.Signer); err != nil {
+			return err
+		}
+		r.RosterVersion, r.Asked.Roster, r.Asked.Hash = next.Version, next, roster.HashOf(d.signed)
+	}
+	if err := o.stage(d); err != nil {
+		return err
+	}
+	CrashPoint("staged")
+	stays := func(old receipt) bool {
+		return !old.granted() || old.Request != r.Request && len(old.newcomersIn(o.Wanted())) > 0
+	}
+	if err := o.receipts.store(append(o.receipts.such(stays), r)); err != nil {
+		return err
+	}
+	o.current, o.unsent = &r, true
+	return nil
 }
 
-// Commit signs the draft and makes it the pending change. The certifiers that need approval are left out of its roster.
-func (o *Operator) Commit(d *Draft) error {
-	if err := errors.Join(o.checkNext(d.Roster), o.CheckSites(d)); err != nil {
+// Abandon forgets the draft that this run has committed, unless it has gone on to Enact.
+func (o *Operator) Abandon() error {
+	if !o.unsent {
+		return nil
+	}
+	mine := o.current.Asked
+	o.current, o.unsent = nil, false
+	if err := o.receipts.remove(func(r receipt) bool { return r.Asked == mine }); err != nil {
 		return err
 	}
-	d.Awaited = needingApproval(o.Roster, d.Roster, o.Committee())
-	next := d.Roster.Next()
-	next.Version = d.Roster.Version
-	for _, a := range d.Awaited {
-		next.Put(a.Replaces)
-	}
-	bringsIn := len(d.Joining) > 0 || d.Returning != nil && d.awaits(*d.Returning)
-	if bringsIn && next.SaysSameAs(o.Roster) {
-		return o.keepPending(d, nil)
-	}
-	signed, err := next.Sign(o.Network.ID, o.Signer)
-	if err != nil {
-		return err
-	}
-	return o.keepPending(d, signed)
+	return o.clearStage()
 }
 
 // checkNext reports why no seat would take a roster, whatever its operator approves.
@@ -122,54 +148,55 @@ func (h *Home) checkNext(next *roster.Roster) error {
 	if err != nil {
 		return err
 	}
-	request, err := h.requestFor(signed)
+	request, err := h.requestFor(signed, false)
 	if err == nil {
 		_, err = h.View.Next(h.Network.ID, request)
 	}
 	return err
 }
 
-// Enact publishes the change that this command has just committed, and puts its folders in place.
-func (o *Operator) Enact(ctx context.Context) (*Change, error) {
-	c, err := o.Pending()
-	if c == nil {
-		return nil, err
-	}
-	if err := o.send(ctx, c); err != nil {
-		return nil, err
-	}
-	if !c.isIn(o.View) {
-		return nil, errors.Join(ErrOvertaken, o.Forget())
-	}
-	return c, o.carryOut(ctx, c)
-}
-
-// Resume finishes the change that an earlier command left pending. It returns nil if there is none, or if that is called off.
-func (o *Operator) Resume(ctx context.Context) (*Change, error) {
-	if err := o.checkKey(); err != nil {
-		return nil, err
-	}
-	c, err := o.settlePending(ctx)
-	if c == nil || err != nil {
-		return nil, err
-	}
-	return c, o.carryOut(ctx, c)
-}
-
-// send returns once the seats have chosen the pending change's roster, or another in its place.
-func (o *Operator) send(ctx context.Context, c *Change) error {
+// Enact has the seats grant the draft that this run has just committed, and brings the folders into line.
+func (o *Operator) Enact(ctx context.Context, d *Draft) error {
 	CrashPoint("committed")
-	o.resumed = true
-	if err := o.noteSent(); err != nil {
+	o.unsent = false
+	CrashPoint("unshown")
+	r := *o.current
+	if d.signed == nil {
+		if err := o.take(o.View, Sighting{}); err != nil {
+			return err
+		}
+	} else if err := o.send(ctx, d, r.Asked.Roster); err != nil {
 		return err
 	}
-	CrashPoint("unshown")
-	if c.roster == nil {
-		return nil
+	if !r.isIn(o.View) {
+		o.current = nil
+		return ErrOvertaken
 	}
+	o.signed = o.signed || d.signed != nil
+	// The entry has shut nodes out, and their successors cannot start without folders. So these steps,
+	// each of which has a limit of its own, go on though the command has been told to stop.
+	calm := context.WithoutCancel(ctx)
+	o.Show(calm, slices.DeleteFunc(r.leavers(), func(n roster.Node) bool { return lists(o.Roster, n) })) // one on an empty disk then stops
+	CrashPoint("adopted")
+	s, err := o.Survey(calm)
+	if errors.Is(err, ErrUnreachable) { // each stores the roster before it answers, which a busy disk can make late
+		s, err = o.Survey(calm)
+	}
+	if err != nil {
+		return err
+	}
+	if d.signed != nil {
+		o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", r.RosterVersion, len(s.Current)))
+	}
+	CrashPoint("published")
+	return o.tidy(ctx, s)
+}
+
+// send returns once the seats have chosen a draft's roster, or another in its place.
+func (o *Operator) send(ctx context.Context, d *Draft, next *roster.Roster) error {
 	// Once the seats have shut a replica out it can no longer yield the lead, and its shard must wait for an election.
-	if leaving := cmp.Or(c.Evicted, c.Leaving); leaving != nil && leaving.Role == roster.Aggregator {
-		request, err := o.requestFor(c.signed)
+	if leaving := cmp.Or(d.Evicted, d.Leaving); leaving != nil && leaving.Role == roster.Aggregator && !lists(next, *leaving) {
+		request, err := o.requestFor(d.signed, false)
 		if err != nil {
 			return err
 		}
@@ -177,62 +204,68 @@ func (o *Operator) send(ctx context.Context, c *Change) error {
 		o.petition(yielding, *leaving, request)
 		cancel()
 	}
-	err := o.PublishRoster(ctx, c.roster, c.signed)
-	o.signed = o.signed || c.isIn(o.View)
-	return err
+	return o.PublishRoster(ctx, next, d.signed)
 }
 
-// carryOut takes the steps that follow once a change's entry counts.
-//
-// That entry has shut nodes out, and their successors cannot start without folders. So these
-// steps, each of which has a limit of its own, go on after wait has ended.
-func (o *Operator) carryOut(wait context.Context, c *Change) error {
-	ctx := context.WithoutCancel(wait)
-	o.resumed = true
-	if err := errors.Join(o.noteDisplaced(c.Leaving), o.noteAwaited(c), o.noteUnreported(c)); err != nil {
-		return err
+// Settle surveys the network, and brings the folders here into line with the roster that counts. That is all that an interrupted command can have left undone.
+func (o *Operator) Settle(ctx context.Context) (*Survey, error) {
+	s, err := o.Survey(ctx)
+	if err == nil && o.View.Height() == 0 {
+		s, err = o.settleEarlier(ctx, s)
 	}
-	o.Show(ctx, slices.Concat(c.ShutOut(), c.Lost, c.Dropped)) // one that runs on an empty disk stops when it sees its successor
-	CrashPoint("adopted")
-	survey, err := o.Survey(ctx)
-	if errors.Is(err, ErrUnreachable) { // each stores the roster before it answers, which a busy disk can make late
-		survey, err = o.Survey(ctx)
+	if err == nil {
+		err = o.take(o.View, s.Sighting)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if c.roster != nil {
-		o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
+	if r := o.receipts.last(o.Request); r != nil && r.granted() || o.Rotating && len(o.Granted()) > 0 {
+		CrashPoint("published")
 	}
-	CrashPoint("published")
-	if err := o.awaitOldReplicas(wait, c, survey); err != nil {
-		return err
-	}
-	if err := o.swapFolders(ctx, c); err != nil {
-		return err
-	}
-	return o.tendSeats(ctx)
+	return s, o.tidy(ctx, s)
 }
 
-// Publish carries any pending change through, and surveys the network. One that only had to
+// Republish has the seats choose the roster again, under the next version. That ends whatever lasts only until the next.
+func (o *Operator) Republish(ctx context.Context, request string) error {
+	d := o.NewDraft(ctx, request)
+	if err := o.Commit(d); err != nil {
+		return err
+	}
+	if err := o.Enact(ctx, d); err != nil && !errors.Is(err, ErrOvertaken) {
+		return err
+	}
+	o.current = nil
+	return o.ForgetWhere(func(c *Change) bool { return c.Request == request })
+}
+
+// Withdraw has the seats decide any undecided request that begins with prefix. One that a seat may hold
+// cannot be taken back. So a roster that changes nothing is raced against it, and they choose one of the two.
+func (o *Operator) Withdraw(ctx context.Context, prefix string) error {
+	undecided := func(r receipt) bool { return !r.granted() && strings.HasPrefix(r.Request, prefix) }
+	if !slices.ContainsFunc(o.receipts.list, undecided) {
+		return nil
+	}
+	if _, err := o.Settle(ctx); err != nil || !slices.ContainsFunc(o.receipts.list, undecided) {
+		return err
+	}
+	return o.Republish(ctx, "withdraw a request")
+}
+
+// Publish leaves nothing undecided, and surveys the network. A change that only had to
 // add nodes is then over, so that the same command, given later, makes a new one.
 func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	ctx, cancel := context.WithTimeout(ctx, 4*readyPatience) // it is also a check, so it ends though the seats cannot decide
 	defer cancel()
-	if _, err := o.Resume(ctx); err != nil {
+	err := o.Withdraw(ctx, "")
+	if err == nil && o.MayBeSuspended() { // by a recovery that was killed
+		err = o.LiftSuspension(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if o.MayBeSuspended() { // by a recovery that was killed
-		if err := o.LiftSuspension(ctx); err != nil {
-			return nil, err
-		}
-	}
-	s, err := o.Survey(ctx)
+	s, err := o.Settle(ctx)
 	if err == nil {
-		err = o.tendSeats(ctx)
-	}
-	if err == nil {
-		_, err = o.noteFinished(s)
+		err = o.noteFinished(s)
 	}
 	if err != nil {
 		return s, err
@@ -249,24 +282,41 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 
 // Await surveys the network until it shows this command's change, then forgets the change.
 func (o *Operator) Await(ctx context.Context, what string, shown func(*Survey) bool) error {
-	for {
-		survey, err := o.Survey(ctx)
+	return o.Follow(ctx, what, func(s *Survey) (string, error) {
+		if shown(s) {
+			return "", nil
+		}
+		return what, nil
+	})
+}
+
+// Follow is Await for a change of several steps. awaited says what it now waits for, which in the end is nothing.
+func (o *Operator) Follow(ctx context.Context, what string, awaited func(*Survey) (string, error)) error {
+	for ; ; time.Sleep(PollEvery) {
+		s, err := o.Survey(ctx)
 		if err == nil {
-			err = o.tendSeats(context.WithoutCancel(ctx))
+			err = o.tidy(ctx, s)
+		}
+		if err == nil && ctx.Err() == nil {
+			what, err = awaited(s)
 		}
 		switch {
-		case ctx.Err() != nil:
-			return fmt.Errorf("stopped waiting for %s", what)
-		case errors.Is(err, ErrUnreachable):
-		case err != nil:
-			return err
-		case shown(survey):
+		case what == "" && err == nil:
 			CrashPoint("shown")
 			return o.ForgetOwn()
+		case ctx.Err() != nil:
+			return fmt.Errorf("stopped waiting for %s", what)
+		case err != nil && !errors.Is(err, ErrUnreachable):
+			return err
 		}
 		o.Waiting("waiting for " + what)
-		time.Sleep(PollEvery)
 	}
+}
+
+// ForgetOwn drops the receipt of this command's change.
+func (o *Operator) ForgetOwn() error {
+	o.current = nil
+	return o.ForgetWhere(func(c *Change) bool { return c.Request == o.Request })
 }
 
 // CrashPoint ends a binary that has fault controls, if the environment names

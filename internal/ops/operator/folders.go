@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,15 +19,35 @@ import (
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
-// FolderOf returns where n's folder is.
+// FolderOf returns where n's folder is. It is empty for a node on a machine that has joined, which keeps its own.
+//
+// A learner's folder has the name of its place, so that it need never be renamed, unless the replica that
+// it succeeds has that name on the same machine. It then has its own name, which it may keep as a replica.
 func (h *Home) FolderOf(n roster.Node) string {
-	return filepath.Join(h.Root, setup.NewProvisioner(h.Folder).Path(n))
+	under := func(name string) string {
+		named := n
+		named.Name = name
+		return filepath.Join(h.Root, setup.NewProvisioner(h.Folder).Path(named))
+	}
+	if n.On != "" {
+		return ""
+	} else if !n.Role.HoldsShard() {
+		return under(n.Name)
+	}
+	usual, aside := under(n.Place()), under(roster.LearnerName(n.Shard, n.Index))
+	holder, _ := h.Roster.Node(n.Place())
+	// On many machines the holder's folder may have been moved to its own, so it need not be here.
+	taken := isFolderOf(usual, holder) || h.Spread() && holder.Home() == n.Home() && !isFolderOf(aside, holder)
+	if isFolderOf(aside, n) || n.Role == roster.Learner && taken {
+		return aside
+	}
+	return usual
 }
 
 // FolderOnMachine returns what n's folder is called on n's own machine.
 func (h *Home) FolderOnMachine(n roster.Node) string {
 	if h.Spread() {
-		return n.Name
+		return filepath.Base(cmp.Or(h.FolderOf(n), n.Name))
 	}
 	return h.FolderOf(n)
 }
@@ -34,71 +55,34 @@ func (h *Home) FolderOnMachine(n roster.Node) string {
 // Spread reports whether the network was made for many machines.
 func (h *Home) Spread() bool { return setup.NewProvisioner(h.Folder).Spread() }
 
-func (h *Home) stagedFolderOf(n roster.Node) string {
-	return h.Path(filepath.Join(pendingDir, foldersDir, setup.NewProvisioner(h.Folder).Path(n)))
-}
-
 // RetiredFolderOf returns where n's folder goes once n is shut out.
 func (h *Home) RetiredFolderOf(n roster.Node) string {
+	return filepath.Join(h.Root, setup.RetiredDir, uniqueName(n))
+}
+
+// uniqueName tells n's folder from those of the other holders of its name.
+func uniqueName(n roster.Node) string {
 	name := fmt.Sprintf("%s-%x", n.Name, n.Key[:4])
 	if n.Instance != 0 {
 		name += fmt.Sprint("-", n.Instance)
 	}
-	return filepath.Join(h.Root, setup.RetiredDir, name)
+	return name
 }
 
-// swapFolders moves aside the folders of the nodes that a change has shut out, and puts those of its new nodes in place.
-func (h *Home) swapFolders(ctx context.Context, c *Change) error {
-	switch {
-	case c.Returning != nil && !c.awaits(*c.Returning):
-		return h.bringBack(ctx, *c.Returning, *c.Leaving)
-	case c.Leaving != nil && c.Leaving.Role != roster.Certifier && len(c.Joining) == 0:
-		return h.retire(ctx, *c.Leaving)
+// install moves n's folder into place, and whatever lies there aside.
+func (h *Home) install(ctx context.Context, from string, n roster.Node) error {
+	dir := h.FolderOf(n)
+	if err := h.retire(ctx, dir, ownerOf(dir, h.predecessorOf(n))); err != nil {
+		return err
 	}
-	for _, n := range c.Dropped {
-		if err := h.retire(ctx, n); err != nil {
-			return err
-		}
-	}
-	for i, n := range c.Joining {
-		if c.awaits(n) {
-			continue
-		}
-		if err := h.install(ctx, h.stagedFolderOf(n), n, c.predecessor(i), c.Replaced == nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// IsStaged reports whether the pending change has yet to put a folder of n's name in place.
-func (h *Home) IsStaged(n roster.Node) bool { return config.Exists(h.stagedFolderOf(n)) }
-
-// install moves a new node's folder into place, unless that is done, and the one that it replaces aside.
-// A command that lists the next steps itself does not have it explain them.
-func (h *Home) install(ctx context.Context, staged string, n roster.Node, leaving *roster.Node, explain bool) error {
-	if !config.Exists(staged) {
-		return nil
-	}
-	if leaving != nil {
-		if err := h.retire(ctx, *leaving); err != nil {
-			return err
-		}
-	}
-	if n.Role == roster.Certifier { // an earlier newcomer, which was never approved, may lie there
-		if err := h.retire(ctx, n); err != nil {
-			return err
-		}
-	}
-	if err := h.bringUpToDate(staged, n); err != nil {
+	if err := h.bringUpToDate(from, n); err != nil {
 		return err
 	}
 	if master := h.Path(config.TokensFile); n.Role == roster.Gateway && config.Exists(master) {
-		if err := (&Tokens{Master: master, Copies: []string{filepath.Join(staged, config.TokensFile)}}).Publish(); err != nil {
+		if err := (&Tokens{Master: master, Copies: []string{filepath.Join(from, config.TokensFile)}}).Publish(); err != nil {
 			return err
 		}
 	}
-	dir := h.FolderOf(n)
 	if err := sudo.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
 		return err
 	}
@@ -107,14 +91,17 @@ func (h *Home) install(ctx context.Context, staged string, n roster.Node, leavin
 			return err
 		}
 	}
-	if err := errors.Join(config.SyncDir(h.Root), config.Rename(staged, dir)); err != nil {
-		return err
+	return errors.Join(config.SyncDir(h.Root), config.Rename(from, dir))
+}
+
+// predecessorOf returns the node whose name n takes, as far as the receipts tell. Failing that, it is n.
+func (h *Home) predecessorOf(n roster.Node) roster.Node {
+	for _, c := range h.Granted() {
+		if at := slices.IndexFunc(c.leavers(), func(old roster.Node) bool { return old.Name == n.Name }); at >= 0 && has(c.newcomers(), n) {
+			return c.leavers()[at]
+		}
 	}
-	if explain {
-		h.explainStart(n)
-	}
-	CrashPoint("installed")
-	return nil
+	return n
 }
 
 // bringUpToDate gives a folder that is not running the operator's newest key, and the newest entry if that lists its node.
@@ -140,7 +127,9 @@ func (h *Home) explainStart(n roster.Node) {
 	if key := filepath.Join(dir, config.KeyFile); n.Role == roster.Certifier && !config.Exists(key) {
 		h.Say("its operator must copy their key to " + key + " before it can start")
 	}
-	if h.Spread() {
+	if h.Spread() && n.Role == roster.Learner && filepath.Base(dir) == n.Name {
+		h.Say(fmt.Sprintf("wrote %s: copy it to %s, under a name that no folder there has, and start it there with `keelstone node`", dir, setup.HostOf(n)))
+	} else if h.Spread() {
 		h.Say(fmt.Sprintf("wrote %s: copy it to %s, and start it there with `keelstone node`", dir, setup.HostOf(n)))
 	} else {
 		h.Say(fmt.Sprintf("wrote %s, which `keelstone up` starts by itself (or use `keelstone node`)", dir))
@@ -168,10 +157,14 @@ func ownerOf(dir string, n roster.Node) roster.Node {
 	return n
 }
 
-// retire moves aside the folder in n's place. Its process must be gone first,
+// isFolderOf reports whether dir is known to have been made for n.
+func isFolderOf(dir string, n roster.Node) bool {
+	return len(n.Key) > 0 && has([]roster.Node{ownerOf(dir, roster.Node{})}, n)
+}
+
+// retire moves aside n's folder, if there is one. Its process must be gone first,
 // because it opens files by path and would write into its successor's folder.
-func (h *Home) retire(ctx context.Context, n roster.Node) error {
-	dir := h.FolderOf(n)
+func (h *Home) retire(ctx context.Context, dir string, n roster.Node) error {
 	if !config.Exists(dir) {
 		return nil
 	}
@@ -183,7 +176,7 @@ func (h *Home) retire(ctx context.Context, n roster.Node) error {
 			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
 		}
 	}
-	if err := h.moveAside(dir, ownerOf(dir, n)); err != nil {
+	if err := h.moveAside(dir, n); err != nil {
 		return err
 	}
 	CrashPoint("retired")
@@ -223,36 +216,20 @@ func moveFolder(from, to string) error {
 	return config.Rename(from, to)
 }
 
-// bringBack moves a returning certifier's folder back from among the retired, and the one that it replaces aside.
-// If the replacement was never approved, the first may not have left.
-func (h *Home) bringBack(ctx context.Context, n, leaving roster.Node) error {
-	if dir := h.FolderOf(leaving); ownerOf(dir, leaving).Key.Equal(leaving.Key) {
-		if err := h.retire(ctx, leaving); err != nil {
-			return err
-		}
-	}
-	if retired := h.RetiredFolderOf(n); config.Exists(retired) && !config.Exists(h.FolderOf(n)) {
-		if err := h.bringUpToDate(retired, n); err != nil {
-			return err
-		}
-		if err := errors.Join(sudo.MkdirAll(filepath.Dir(h.FolderOf(n)), 0o755), config.Rename(retired, h.FolderOf(n))); err != nil {
-			return err
-		}
-		CrashPoint("returned")
-	}
+// ExplainReturn says what a certifier that has its name back needs of people.
+func (h *Home) ExplainReturn(n roster.Node) {
 	if h.Spread() || !config.Exists(h.FolderOf(n)) {
 		h.Say(fmt.Sprintf("if %s has stopped, start it again in the folder that it ran in on %s, with its data as it is", n.Name, setup.HostOf(n)))
 	} else {
 		h.Say(fmt.Sprintf("%s is back, and `keelstone up` starts it by itself (or use `keelstone node`)", h.FolderOf(n)))
 	}
-	return nil
 }
 
-// LocalNodes lists the nodes' folders under the network's, and those of a pending change.
+// LocalNodes lists the nodes' folders under the network's, and those that are staged.
 // Only their settings are read, as a thief may have left them with a roster that does not list them.
 func (h *Home) LocalNodes() []config.Folder {
 	var nodes []config.Folder
-	for _, dir := range slices.Concat(nodeFolders(h.Root), nodeFolders(h.pendingPath(foldersDir)), nodeFolders(h.Path(filepath.Join(awaitedDir, foldersDir)))) {
+	for _, dir := range slices.Concat(nodeFolders(h.Root), h.stagedFolders()) {
 		f := config.Folder{Dir: dir}
 		network, err := config.LoadNetwork(f.Path(config.NetworkFile))
 		if err != nil || network.ID != h.Network.ID || config.ReadJSON(f.Path(config.ConfigFile), &f.Config) != nil {

@@ -19,7 +19,7 @@ func TestAReadOnlyFolderIsRetired(t *testing.T) {
 	n := o.Roster.Gateways()[0]
 	check(t, os.Chmod(o.FolderOf(n), 0o500))
 	t.Cleanup(func() { _, _ = os.Chmod(o.FolderOf(n), 0o700), os.Chmod(o.RetiredFolderOf(n), 0o700) }) // only one exists
-	check(t, o.retire(t.Context(), n))
+	check(t, o.retire(t.Context(), o.FolderOf(n), n))
 	_, err := os.Stat(o.RetiredFolderOf(n))
 	check(t, err)
 }
@@ -33,9 +33,9 @@ func TestAReadOnlyFolderIsNotRetiredWhileItsNodeRuns(t *testing.T) {
 	check(t, err)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := o.retire(ended, n); err == nil || !config.Exists(o.FolderOf(n)) {
+	if err := o.retire(ended, o.FolderOf(n), n); err == nil || !config.Exists(o.FolderOf(n)) {
 		t.Errorf("it was moved under its node: %v", err)
 	}
 	check(t, lock.Release())
-	check(t, o.retire(t.Context(), n))
+	check(t, o.retire(t.Context(), o.FolderOf(n), n))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -41,54 +42,85 @@ func (o *Operator) CatchUp(replies []*gossip.Reply, seen Sighting) (changed bool
 	return !bytes.Equal(view.Signed, o.SignedRoster), o.take(view, seen)
 }
 
-// take stores an entry that counts. First it records what the entry's roster has from this folder, and what from elsewhere.
+// take stores an entry that counts, and decides the receipts by it. First it records what the entry's roster has from this folder, and what from elsewhere.
 func (o *Operator) take(view *roster.View, seen Sighting) (err error) {
+	granted := o.receipts.such(func(r receipt) bool { return !r.granted() && r.isIn(view) })
+	for _, r := range granted {
+		if err := errors.Join(o.noteDisplaced(r.Leaving), o.noteAwaited(&r.Change)); err != nil {
+			return err
+		}
+	}
 	switch {
 	case bytes.Equal(view.Signed, o.SignedRoster):
 	case view.Roster.Version < o.Roster.Version:
-		err = o.undoUntaken(view.Roster)
+		err = o.undoEarlier(view.Roster)
 	default:
-		err = o.noteChanges(view, seen)
+		err = o.noteChanges(view, granted, seen)
+	}
+	if err == nil && view != o.View {
+		err = o.Store(view)
+	}
+	if err == nil && view.Height() > 0 && config.Exists(o.Path(earlierDir)) {
+		err = o.Discard(earlierDir)
 	}
 	if err != nil {
 		return err
 	}
-	return o.Store(view)
+	return o.decideReceipts()
 }
 
-func (o *Operator) noteChanges(view *roster.View, seen Sighting) error {
-	mine, err := o.ownPartOf(view)
-	if err != nil {
-		return err
+// decideReceipts marks those that the folder's entry grants, and removes those that it rules out.
+func (o *Operator) decideReceipts() error {
+	var list []receipt
+	decided := false
+	for _, r := range o.receipts.list {
+		switch {
+		case r.granted():
+		case r.isIn(o.View):
+			r.Asked, decided = nil, true
+			list = slices.DeleteFunc(list, func(earlier receipt) bool { return earlier.Request == r.Request })
+		case r.RosterVersion <= o.Roster.Version:
+			if decided = true; r.Request != o.Request && len(r.Joining)+len(r.leavers()) > 0 { // of any other, a later roster does not show whether it was chosen
+				o.Say(fmt.Sprintf("called off an interrupted change that the network never took (%s): if it is still wanted, its command plans it afresh", r.Request))
+			}
+			if o.current != nil && o.current.Asked == r.Asked {
+				o.current, o.unsent = nil, false
+			}
+			continue
+		}
+		list = append(list, r)
 	}
-	if theirs := view.Roster; mine.Version != theirs.Version || !mine.SaysSameAs(theirs) {
-		if !o.Rotating {
+	if !decided {
+		return nil
+	}
+	return o.receipts.store(list)
+}
+
+// noteChanges is given the receipts that the view grants.
+func (o *Operator) noteChanges(view *roster.View, granted []receipt, seen Sighting) error {
+	mine, origin := o.Roster, o.View.Origin()
+	var gateways []string
+	for _, r := range granted {
+		if r.Asked.Roster != nil && r.RosterVersion > mine.Version {
+			mine, origin, gateways = r.Asked.Roster, r.Asked.Hash, r.Asked.Gateways
+		}
+	}
+	approved := slices.DeleteFunc(slices.Clone(o.seats.list), func(a awaitedSeat) bool { return !a.isIn(view.Roster) })
+	mine = withSeats(mine, approved)
+	theirs := view.Roster
+	foreign := view.Origin() != origin || slices.ContainsFunc(theirs.Certifiers(), func(n roster.Node) bool { return !lists(mine, n) })
+	if foreign {
+		if o.sawForeign = true; !o.Rotating {
 			o.Say(fmt.Sprintf("took roster version %d from the network; if you did not make it, run `keelstone operator rotate`", theirs.Version))
 		}
 		if err := errors.Join(setup.StartOwn(o.Folder), o.NoteLeftByAnotherCopy(mine.Archive, theirs, seen)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(o.listPendingGateways(mine), o.noteOwn(mine))
-}
-
-// ownPartOf returns the folder's roster with those of its requests that a later entry shows to have been granted.
-func (o *Operator) ownPartOf(view *roster.View) (*roster.Roster, error) {
-	mine := o.Roster
-	c, err := o.Pending()
-	if err != nil {
-		return nil, err
+	if gateways != nil {
+		if err := o.listGateways(gateways, mine); err != nil {
+			return err
+		}
 	}
-	if c != nil && c.roster != nil && c.roster.Version > mine.Version && c.isIn(view) {
-		mine = c.roster
-	}
-	if mine == o.Roster && o.wasSent() && view.Roster.SaysSameAs(mine) { // see sendOrWithdraw
-		mine = mine.Next()
-	}
-	awaited, err := o.awaitedSeats()
-	granted := slices.DeleteFunc(awaited, func(a awaitedSeat) bool { return !a.isIn(view.Roster) || a.isIn(mine) })
-	if len(granted) > 0 {
-		mine = withSeats(mine.Next(), granted)
-	}
-	return mine, err
+	return o.noteOwn(mine, theirs, !foreign)
 }

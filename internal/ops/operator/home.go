@@ -26,8 +26,12 @@ type Home struct {
 	Root   string        // the network's folder
 	Signer crypto.Signer // which may be in an agent
 
-	noKey error // why Signer is only a placeholder
-	lock  *pidfile.File
+	receipts receipts
+	seats    awaitedSeats
+	// damage says why those cannot be used. It stops only the commands that call the nodes.
+	damage error
+	noKey  error // why Signer is only a placeholder
+	lock   *pidfile.File
 }
 
 // read loads the folder. It opens without its key, which a rotation can replace.
@@ -41,6 +45,11 @@ func (h *Home) read() (err error) {
 	if h.noKey != nil {
 		h.Signer = config.NewKey()
 	}
+	h.receipts, err = readReceipts(h.Path(receiptsFile))
+	h.seats, h.damage = readAwaitedSeats(h.Path(awaitedFile))
+	if h.damage = errors.Join(err, h.damage); h.damage == nil {
+		h.damage = h.importEarlier()
+	}
 	return nil
 }
 
@@ -52,7 +61,7 @@ func (h *Home) checkKey() error {
 	if h.AwaitsRoster() || h.noKey != nil && config.Exists(h.Path(RotationDir)) {
 		return errors.New("the operator's keys are half replaced: run `keelstone operator rotate` again")
 	}
-	return h.noKey
+	return errors.Join(h.noKey, h.damage)
 }
 
 // Discard removes a folder within the operator's, in one step, and any scratch folder for it.

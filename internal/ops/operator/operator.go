@@ -1,11 +1,12 @@
 // Package operator makes the operator's changes to a network. The packages under it decide what a roster is to say.
 //
-// A change is first written whole into the operator's folder, with its signed roster and its new node folders, and
-// one rename commits it. The seats are then asked to choose that roster. They choose at most one of each version, so
-// nothing is done on a roster's account until its entry counts, and the folder's own roster is always one that has.
-// Every step can be repeated, so a command that was killed at any of them finishes when it is run again.
+// A command surveys the network, plans one roster on what it finds, and asks the seats for it. That roster holds the whole
+// change, if need be as a desired state that the seats then work towards by themselves. The command only watches the rest.
+// So one that is killed has either changed nothing or asked for everything, and no command finishes another's work,
+// but for moving folders to where the roster has them (tidy.go).
 //
-// An Operator has three parts. [Home] is its files, [Caller] its calls to the nodes, and command what this run has done.
+// An Operator has three parts. [Caller] is its calls to the nodes, and command what this run has done. [Home] is its
+// files, among which the receipts (receipts.go) and the certifiers that wait for approval (seats.go) each have an owner.
 package operator
 
 import (

@@ -44,28 +44,27 @@ func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
 	}
 }
 
-// enact stands in for the seats. The folder takes the pending change's roster as if its entry counted.
+// enact stands in for the seats. The folder takes the draft's roster as if its entry counted.
 func enact(t *testing.T, o *Operator, d *Draft) {
 	t.Helper()
 	check(t, o.Commit(d))
-	c, err := o.Pending()
-	check(t, err)
-	view := roster.Unchained(c.roster, c.signed)
-	check(t, o.noteChanges(view, Sighting{}))
+	o.unsent = false
+	view := roster.Unchained(o.current.Asked.Roster, d.signed)
+	check(t, errors.Join(o.noteAwaited(&d.Change), o.noteChanges(view, []receipt{*o.current}, Sighting{})))
 	o.Use(view)
+	check(t, o.decideReceipts())
 }
 
 func TestACertifierThatNeedsApprovalIsLeftOutOfAChangesRoster(t *testing.T) {
 	o := newNetworkFolder(t, setup.Options{Gateways: 1})
-	d := o.NewDraft("a lost machine")
+	d := o.NewDraft(t.Context(), "a lost machine")
 	seat, gateway := o.Roster.Certifiers()[3], o.Roster.Gateways()[0]
 	check(t, errors.Join(o.PlanSuccessor(d, seat, setup.Host{}), o.PlanSuccessor(d, gateway, setup.Host{})))
 	enact(t, o, d)
-	check(t, o.noteAwaited(&d.Change))
 	if !lists(o.Roster, seat) || lists(o.Roster, gateway) {
 		t.Fatal("the gateway waits for the certifiers' approval, or the seat does not")
 	}
-	enact(t, o, o.NewDraft("another change"))
+	enact(t, o, o.NewDraft(t.Context(), "another change"))
 	if !lists(o.Roster, seat) || !lists(o.Wanted(), d.Joining[0]) {
 		t.Fatal("a later change has brought in the moved certifier, or forgotten it")
 	}
@@ -75,7 +74,7 @@ func TestTheFolderRemembersWhichSplitsItAskedForAndDropped(t *testing.T) {
 	o := newNetworkFolder(t, setup.Options{Gateways: 1})
 	check(t, setup.StartOwn(o.Folder))
 	sign := func(edit func(*Draft)) *roster.Roster {
-		d := o.NewDraft("a change")
+		d := o.NewDraft(t.Context(), "a change")
 		edit(d)
 		enact(t, o, d)
 		own, err := o.Own()

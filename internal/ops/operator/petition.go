@@ -146,8 +146,8 @@ func describe(rulings [roster.Seats]ruling) string {
 }
 
 // requestFor asks that a signed roster follow the folder's.
-func (h *Home) requestFor(signed []byte) (roster.Request, error) {
-	return roster.Request{Change: &roster.Change{Replaces: roster.HashOf(h.SignedRoster), Roster: signed}}.Sign(h.Network.ID, h.Signer)
+func (h *Home) requestFor(signed []byte, seatsOnly bool) (roster.Request, error) {
+	return roster.Request{Change: &roster.Change{Replaces: roster.HashOf(h.SignedRoster), Roster: signed, SeatsOnly: seatsOnly}}.Sign(h.Network.ID, h.Signer)
 }
 
 // PublishRoster asks that a signed roster be the next. It returns once that or a rival counts.
@@ -156,10 +156,14 @@ func (o *Operator) PublishRoster(ctx context.Context, next *roster.Roster, signe
 		request := roster.Request{Founding: &roster.Founding{Sitting: o.Committee(), Operator: o.OperatorKey, Roster: signed}}
 		return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Height > 0 })
 	}
-	request, err := o.requestFor(signed)
+	request, err := o.requestFor(signed, false)
 	if err != nil {
 		return err
 	}
+	return o.pressChange(ctx, request, next)
+}
+
+func (o *Operator) pressChange(ctx context.Context, request roster.Request, next *roster.Roster) error {
 	return o.Petition(ctx, request, func(e *roster.Entry) bool { return e.Version >= next.Version || e.Operator != o.OperatorKey })
 }
 

@@ -1,10 +1,10 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -13,7 +13,7 @@ import (
 
 // command is what one run of a command was asked, and has done so far.
 type command struct {
-	// Request is this command's, as in Change, so that Await and Progress know its change. To Progress, a rotation owns any.
+	// Request is this command's, as in Change, so that Await and Progress know its change.
 	Request  string
 	Rotating bool
 	// AllowFragile accepts a change after which the loss of one site stops something.
@@ -22,10 +22,11 @@ type command struct {
 	// readBack has the round up to which it has read each shard that is down from the archive.
 	readBack   map[uint16]uint64
 	lastSurvey *Survey
-	// repeated is the change that an earlier run of this command began, if any.
-	repeated *Change
-	// These say whether it has published a roster, and has carried a pending change on.
-	signed, resumed bool
+	// current is the receipt of its change, which an earlier run may have written. unsent says that no seat has been asked for that.
+	current *receipt
+	unsent  bool
+	// These say whether it has published a roster, and has taken one that this folder did not ask for.
+	signed, sawForeign bool
 }
 
 // Progress is how far a change had come when its command failed.
@@ -41,7 +42,7 @@ type ChoiceError string
 
 func (e ChoiceError) Error() string { return string(e) }
 
-// Progress reads that from the operator's folder, which records each step before it is taken.
+// Progress reads that from the receipt, the roster and the folders.
 // So it is right wherever the command has stopped, and no step has to report for itself.
 func (o *Operator) Progress() (p Progress) {
 	if o.Rotating && config.Exists(o.Path(RotationDir)) {
@@ -50,17 +51,10 @@ func (o *Operator) Progress() (p Progress) {
 	if o.MayBeSuspended() && o.Request != "" {
 		p.Done = append(p.Done, "a recovery may have had the certifiers suspend its shards, until the next roster")
 	}
-	switch c, _ := o.Pending(); {
-	case c != nil && (c.Request == o.Request || o.Rotating):
-		p.Done, p.Resumable = append(p.Done, o.changeProgress(c)...), true
-	case o.repeated != nil:
-		p.Done, p.Resumable = append(p.Done, o.stepsOf(o.repeated, o.Roster)...), true
-	case c != nil && o.resumed:
-		for _, step := range o.changeProgress(c) {
-			p.Done = append(p.Done, "for an earlier change, "+step)
-		}
-	case o.signed:
-		p.Done = append(p.Done, o.rosterProgress(o.Roster))
+	if o.current != nil {
+		p.Done, p.Resumable = append(p.Done, o.stepsOf(o.current)...), true
+	} else if o.signed {
+		p.Done = append(p.Done, o.rosterProgress(o.Roster.SignedVersion()))
 	}
 	return p
 }
@@ -73,7 +67,7 @@ func (o *Operator) rotationProgress() []string {
 	if o.AwaitsRoster() {
 		return append(done, "no roster is signed with it yet, so no other change can be made")
 	}
-	done = append(done, o.rosterProgress(o.Roster))
+	done = append(done, o.rosterProgress(o.Roster.SignedVersion()))
 	if own, err := o.Own(); err == nil {
 		for _, n := range StrangersIn(o.Roster.Aggregators(), own) {
 			done = append(done, n.Name+" is still listed as another copy of the keys left it")
@@ -82,63 +76,68 @@ func (o *Operator) rotationProgress() []string {
 	return done
 }
 
-func (o *Operator) rosterProgress(r *roster.Roster) string {
-	if r.Version > o.Roster.Version {
-		return fmt.Sprintf("roster version %d is signed, and takes effect if five certifiers agree to it", r.Version)
+func (o *Operator) rosterProgress(version uint64) string {
+	switch s := o.lastSurvey; {
+	case version > o.Roster.Version:
+		return fmt.Sprintf("roster version %d is signed, and takes effect if five certifiers agree to it", version)
+	case s == nil || s.roster.Version < version:
+		return fmt.Sprintf("roster version %d is signed, and nodes may have taken it", version)
+	default:
+		return fmt.Sprintf("roster version %d is signed, and %d of %d nodes have taken it", version, len(s.Current), len(s.roster.Servers()))
 	}
-	if o.lastSurvey == nil || o.lastSurvey.roster.Version != r.Version {
-		return fmt.Sprintf("roster version %d is signed, and nodes may have taken it", r.Version)
-	}
-	return fmt.Sprintf("roster version %d is signed, and %d of %d nodes have taken it", r.Version, len(o.lastSurvey.Current), len(r.Servers()))
 }
 
-func (o *Operator) changeProgress(c *Change) []string {
-	return o.stepsOf(c, cmp.Or(c.roster, o.Roster))
-}
-
-// stepsOf describes a change that the roster next has made.
-func (o *Operator) stepsOf(c *Change, next *roster.Roster) []string {
+func (o *Operator) stepsOf(r *receipt) []string {
 	var done []string
-	awaited := slices.DeleteFunc(slices.Clone(c.Awaited), func(a awaitedSeat) bool { return a.isIn(o.Roster) })
-	if c.roster != nil || len(awaited) == 0 {
-		done = append(done, o.rosterProgress(next))
+	awaited := slices.DeleteFunc(slices.Clone(r.Awaited), func(a awaitedSeat) bool { return a.isIn(o.Roster) })
+	switch {
+	case len(r.Awaited) < len(r.newcomers()) || len(r.Awaited) == 0:
+		done = append(done, o.rosterProgress(r.RosterVersion))
+	case len(awaited) == 0:
+		done = append(done, o.rosterProgress(o.Roster.Version))
 	}
 	for _, a := range awaited {
 		done = append(done, fmt.Sprintf("roster version %d is signed, and gives %s to the key %x at %s once five other certifiers approve",
-			next.Version+1, a.Node.Name, []byte(a.Node.Key), a.Node.Address))
+			max(r.RosterVersion, o.Roster.Version)+1, a.Node.Name, []byte(a.Node.Key), a.Node.Address))
 	}
-	if shard := c.SplitsOff(); shard != 0 {
+	if shard := r.SplitsOff(); shard != 0 {
 		done = append(done, fmt.Sprintf("it splits off shard %d, which cannot be undone once a round names it", shard))
 	}
-	if c.setsArchive() && next.Archive == "" {
+	if place, sets := strings.CutPrefix(r.Request, ArchiveRequest); sets && place == "" {
 		done = append(done, "it stops the archive")
-	} else if c.setsArchive() {
-		done = append(done, "it sets the archive to "+next.Archive)
+	} else if sets {
+		done = append(done, "it sets the archive to "+place)
 	}
-	leaving := slices.Concat(c.Lost, c.Replaced, c.Dropped)
-	if c.Leaving != nil {
-		leaving = append(leaving, *c.Leaving)
+	for _, n := range r.leavers() {
+		line := fmt.Sprintf("it shuts out the %s at %s", n.Name, n.Address)
+		if _, departs := o.Roster.DepartureOf(n.Name); departs && lists(o.Roster, n) {
+			line += " once a learner has all that it holds, which needs no command to be running"
+		}
+		done = append(done, line)
 	}
-	for _, n := range leaving {
-		done = append(done, fmt.Sprintf("it shuts out the %s at %s", n.Name, n.Address))
-	}
-	if n := c.Returning; n != nil {
+	if n := r.Returning; n != nil {
 		done = append(done, fmt.Sprintf("it gives %s back to the key %x, at %s", n.Name, []byte(n.Key), n.Address))
 	}
-	for _, n := range c.Joining {
+	for _, n := range r.Joining {
 		done = append(done, o.newcomerProgress(n))
 	}
 	return done
 }
 
 func (o *Operator) newcomerProgress(n roster.Node) string {
-	switch {
-	case o.IsStaged(n) || config.Exists(o.awaitedFolderOf(n)):
-		return fmt.Sprintf("it lists a new %s, whose folder is not written yet", n.Name)
-	case o.lastSurvey != nil && o.lastSurvey.runs(n) && o.lastSurvey.roster.Version == o.Roster.Version:
-		return fmt.Sprintf("the new %s runs", n.Name)
-	case o.Spread():
-		return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run: copy it to %s, and start it there", n.Name, o.FolderOf(n), setup.HostOf(n))
+	name := n.Name
+	if n.Role == roster.Learner {
+		name = n.Place()
 	}
-	return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run", n.Name, o.FolderOf(n))
+	switch {
+	case o.IsStaged(n):
+		return fmt.Sprintf("it lists a new %s, whose folder is not written yet", name)
+	case o.lastSurvey != nil && o.lastSurvey.runs(n) && o.lastSurvey.roster.Version == o.Roster.Version:
+		return fmt.Sprintf("the new %s runs", name)
+	case n.On != "":
+		return fmt.Sprintf("the new %s is for %s to start, and has not been seen to run", name, n.On)
+	case o.Spread():
+		return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run: copy it to %s, and start it there", name, o.FolderOf(n), setup.HostOf(n))
+	}
+	return fmt.Sprintf("the new %s has the folder %s, and has not been seen to run", name, o.FolderOf(n))
 }

@@ -54,19 +54,8 @@ func (h *Home) publishNetwork(own *proof.Network, next *roster.Roster) error {
 	return h.keepNetwork(own)
 }
 
-// listPendingGateways brings the network files into line with a roster that the pending change has led to.
-func (h *Home) listPendingGateways(next *roster.Roster) error {
-	planned, err := config.LoadNetwork(h.pendingPath(config.NetworkFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return h.listGateways(planned, next)
-}
-
 // listGateways brings the network files into line with next.
-func (h *Home) listGateways(planned *proof.Network, next *roster.Roster) error {
+func (h *Home) listGateways(planned []string, next *roster.Roster) error {
 	if reflect.DeepEqual(next.ServingGateways(), h.Roster.ServingGateways()) {
 		return nil
 	}
@@ -75,12 +64,12 @@ func (h *Home) listGateways(planned *proof.Network, next *roster.Roster) error {
 
 // withNewGateways returns the operator's network file with the planned URLs of the gateways
 // that are new in next. The others keep theirs, as `gateway url` may have changed them since.
-func (h *Home) withNewGateways(planned *proof.Network, next *roster.Roster) *proof.Network {
+func (h *Home) withNewGateways(planned []string, next *roster.Roster) *proof.Network {
 	own := *h.Network
-	own.Gateways = append(slices.Clone(own.Gateways), planned.Gateways[min(len(own.Gateways), len(planned.Gateways)):]...)
+	own.Gateways = append(slices.Clone(own.Gateways), planned[min(len(own.Gateways), len(planned)):]...)
 	for _, n := range next.ServingGateways() {
-		if !h.Roster.Lists(n.Name, n.Key) && n.Index < len(planned.Gateways) {
-			own.Gateways[n.Index] = planned.Gateways[n.Index]
+		if !h.Roster.Lists(n.Name, n.Key) && n.Index < len(planned) {
+			own.Gateways[n.Index] = planned[n.Index]
 		}
 	}
 	return &own

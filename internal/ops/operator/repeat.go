@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,67 +13,60 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
-// The same words may ask to finish an unreported change, or for another like it. They ask for
+// The same words may ask to wait for a change that was granted, or for another like it. They ask for
 // another only if the network shows that nothing can come of the first. A wrong guess the other
 // way would shut out successors, and void their approvals. So in doubt the command says what it does.
 
-// repeats returns the unreported change that this command only has to finish, or nil.
-func (o *Operator) repeats(ctx context.Context) (*Change, error) {
-	changes, err := o.readUnreported()
-	if err != nil || len(changes) == 0 {
+// repeats returns the change that this command only has to wait for, or nil.
+func (o *Operator) repeats(s *Survey) (*Change, error) {
+	if err := o.noteFinished(s); err != nil {
 		return nil, err
 	}
-	mine := func(u unreported) bool { return u.Request == o.Request }
-	if at := slices.IndexFunc(changes, mine); at >= 0 {
-		o.repeated = &changes[at].Change // for Progress, should the survey fail
-	}
-	s, err := o.Survey(ctx)
-	if err != nil {
-		return nil, err
-	}
-	o.repeated = nil
-	if changes, err = o.noteFinished(s); err != nil {
-		return nil, err
-	}
-	at := slices.IndexFunc(changes, mine)
-	if at < 0 || o.isLost(changes[at], s) {
+	r := o.receipts.last(o.Request)
+	if r == nil || !r.granted() || len(r.newcomers()) == 0 {
 		return nil, nil
 	}
-	o.explainRepeat(changes[at], s)
-	o.repeated = changes[at].asListedIn(o.Wanted())
-	return o.repeated, nil
+	if o.isLost(*r, s) {
+		o.current = nil
+		return nil, nil
+	}
+	o.current = r
+	o.explainRepeat(*r, s)
+	return r.asListedIn(o.Wanted()), nil
 }
 
 // UnreportedRecovery is repeats for a recovery, which goes on to ask the certifiers how far it has come.
 // It returns nil if any of the new replicas has been replaced, or has worked and is now silent.
-func (o *Operator) UnreportedRecovery(s *Survey) (*Change, error) {
-	changes, err := o.readUnreported()
-	for _, u := range changes {
-		lostAgain := func(n roster.Node) bool { return u.Finished && !s.answered(n.Name) }
-		if u.Request == o.Request && len(u.newcomersIn(o.Wanted())) == len(u.Joining) && !slices.ContainsFunc(u.Joining, lostAgain) {
-			o.repeated = &u.Change
+func (o *Operator) UnreportedRecovery(s *Survey) *Change {
+	r := o.receipts.last(o.Request)
+	lostAgain := func(n roster.Node) bool { return r.Finished && !s.answered(n.Name) }
+	if o.current = nil; r == nil || !r.granted() || len(r.newcomersIn(o.Wanted())) < len(r.Joining) || slices.ContainsFunc(r.Joining, lostAgain) {
+		return nil
+	}
+	o.current = r
+	return &r.Change
+}
+
+// noteFinished marks the changes that a survey shows to be finished.
+func (h *Home) noteFinished(s *Survey) error {
+	list, changed := slices.Clone(h.receipts.list), false
+	for i, r := range list {
+		if r.granted() && !r.Finished && !slices.ContainsFunc(r.newcomersIn(h.Wanted()), func(n roster.Node) bool { return !s.Works(n) }) {
+			list[i].Finished, changed = true, true
 		}
 	}
-	return o.repeated, err
+	if !changed {
+		return nil
+	}
+	return h.receipts.store(list)
 }
 
-// noteFinished marks the unreported changes that a survey shows to be finished, and returns all of them.
-func (h *Home) noteFinished(s *Survey) ([]unreported, error) {
-	changes, err := h.readUnreported()
-	if err != nil || len(changes) == 0 {
-		return nil, err
-	}
-	for i, u := range changes {
-		changes[i].Finished = u.Finished || !slices.ContainsFunc(u.newcomersIn(h.Wanted()), func(n roster.Node) bool { return !s.Works(n) })
-	}
-	return changes, h.writeUnreported(changes)
-}
-
-// isLost reports whether all of a change's newcomers are silent, and none is only still to be started.
+// isLost reports whether all of a change's newcomers are gone or silent, and none is only still to be started.
 // A split cannot be undone, so it is never taken for lost.
-func (h *Home) isLost(u unreported, s *Survey) bool {
-	mayYetWork := func(n roster.Node) bool { return s.runs(n) || !u.Finished && !h.cannotStart(n) }
-	return u.Returning == nil && u.SplitsOff() == 0 && !slices.ContainsFunc(u.newcomersIn(h.Wanted()), mayYetWork)
+func (h *Home) isLost(r receipt, s *Survey) bool {
+	nodes := r.newcomersIn(h.Wanted())
+	mayYetWork := func(n roster.Node) bool { return s.runs(n) || !r.Finished && !h.cannotStart(n) }
+	return len(nodes) == 0 || r.Returning == nil && r.SplitsOff() == 0 && !slices.ContainsFunc(nodes, mayYetWork)
 }
 
 // cannotStart reports whether a node's folder or key is known to be gone. On many machines, it may have been moved to its own.
@@ -83,15 +75,16 @@ func (h *Home) cannotStart(n roster.Node) bool {
 	if n.Role == roster.Certifier { // whose operator may still bring the key
 		needed = config.ConfigFile
 	}
-	_, err := os.Stat(filepath.Join(h.FolderOf(n), needed))
-	return !h.Spread() && errors.Is(err, fs.ErrNotExist) && !config.Exists(h.awaitedFolderOf(n))
+	dir := h.FolderOf(n)
+	_, err := os.Stat(filepath.Join(dir, needed))
+	return !h.Spread() && n.On == "" && errors.Is(err, fs.ErrNotExist) && !h.IsStaged(n)
 }
 
-func (h *Home) explainRepeat(u unreported, s *Survey) {
+func (h *Home) explainRepeat(r receipt, s *Survey) {
 	h.Say("an earlier run of this command was interrupted, so this one finishes that change, and makes no new one")
 	var silent []string
-	for _, n := range u.newcomersIn(h.Wanted()) {
-		if !s.runs(n) && (n.Role != roster.Certifier || u.Replaced != nil) {
+	for _, n := range r.newcomersIn(h.Wanted()) {
+		if !s.runs(n) && (n.Role != roster.Certifier || r.Replaced != nil) {
 			silent = append(silent, n.Name)
 		}
 	}
@@ -102,8 +95,8 @@ func (h *Home) explainRepeat(u unreported, s *Survey) {
 			where = " with `--hosts FILE` for their next machines"
 		}
 		h.Say(fmt.Sprintf("some of its new nodes do not answer: start them, or if they are lost too, run `keelstone replace --dir %s --node %s --after %d`%s",
-			h.Root, strings.Join(silent, ","), u.RosterVersion, where))
-	case u.Finished:
+			h.Root, strings.Join(silent, ","), r.RosterVersion, where))
+	case r.Finished:
 		h.Say("it has already ended: if you meant another, run the command once more")
 	}
 }
@@ -113,7 +106,11 @@ func (c *Change) asListedIn(r *roster.Roster) *Change {
 	now := *c
 	now.Joining = nil
 	for _, joined := range c.Joining {
-		if n, listed := r.Node(joined.Name); listed && !n.Removed() {
+		n, listed := entryOf(r, joined)
+		if !listed {
+			n, listed = r.Node(joined.Name)
+		}
+		if listed && !n.Removed() {
 			now.Joining = append(now.Joining, n)
 		}
 	}
@@ -121,9 +118,8 @@ func (c *Change) asListedIn(r *roster.Roster) *Change {
 }
 
 // IsJoining reports whether a node runs, and belongs to a change that has yet to finish.
-func (h *Home) IsJoining(name string, s *Survey) (bool, error) {
-	changes, err := h.readUnreported()
-	joins := func(u unreported) bool { return !u.Finished && u.brought(name, h.Wanted()) }
+func (h *Home) IsJoining(name string, s *Survey) bool {
 	n, _ := h.Wanted().Node(name)
-	return s.runs(n) && slices.ContainsFunc(changes, joins), err
+	joins := func(r receipt) bool { return r.granted() && !r.Finished && has(r.newcomersIn(h.Wanted()), n) }
+	return s.runs(n) && slices.ContainsFunc(h.receipts.list, joins)
 }

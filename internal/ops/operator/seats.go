@@ -5,26 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/sudo"
 	"keelstone.example/keelstone/proof"
 )
 
 // The seats choose a roster that gives a seat a new key or machine only once five of their operators have approved, which may take days.
-// No other change waits for that. So such certifiers are left out of a change's roster, and kept in awaitedDir. After each roster that
+// No other change waits for that. So such certifiers are left out of a change's roster, and kept in awaitedFile. After each roster that
 // counts, the folder proposes one more that adds them. The seats keep that proposal, so it needs no command to be running.
 
-// awaitedDir has awaitedFile, and under foldersDir the certifiers' folders that cannot be put in place yet.
-const (
-	awaitedDir  = "awaited"
-	awaitedFile = "seats.json"
-)
+const awaitedFile = "awaited.json"
 
 // awaitedSeat is a certifier that waits for approval.
 type awaitedSeat struct {
@@ -44,16 +38,20 @@ func (a awaitedSeat) isIn(r *roster.Roster) bool { return lists(r, a.Node) }
 func (a awaitedSeat) isOvertakenIn(r *roster.Roster) bool {
 	holder, _ := r.Node(a.Node.Name)
 	calledOff := holder.Had(a.Node.Key) && !a.Replaces.Had(a.Node.Key)
-	return calledOff || r.CheckSuccessor(withSeats(r.Next(), []awaitedSeat{a})) != nil
+	return calledOff || r.CheckSuccessor(withSeats(r, []awaitedSeat{a}).Next()) != nil
 }
 
-func lists(r *roster.Roster, n roster.Node) bool { return r.ListsInstance(n.Name, n.Key, n.Instance) }
-
+// withSeats returns r as it would be with some certifiers, under the same version.
 func withSeats(r *roster.Roster, seats []awaitedSeat) *roster.Roster {
-	for _, a := range seats {
-		r.Put(a.Node)
+	if len(seats) == 0 {
+		return r
 	}
-	return r
+	with := r.Next()
+	with.Version = r.Version
+	for _, a := range seats {
+		with.Put(a.Node)
+	}
+	return with
 }
 
 // needingApproval lists the certifiers of next that the seats must approve. A key that is in office may have its name back without.
@@ -68,113 +66,75 @@ func needingApproval(now, next *roster.Roster, sitting proof.Committee) (seats [
 	return seats
 }
 
-func (h *Home) awaitedSeats() ([]awaitedSeat, error) {
-	var list awaitedList
-	if err := config.ReadJSON(h.Path(filepath.Join(awaitedDir, awaitedFile)), &list); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	return list.Seats, nil
+// awaitedSeats is the file of them.
+type awaitedSeats struct {
+	path string
+	list []awaitedSeat
 }
 
-// Wanted returns the folder's roster with the certifiers that wait for approval. A list of those
-// that cannot be read adds none here, and fails the command when it next surveys the network.
-func (h *Home) Wanted() *roster.Roster {
-	seats, _ := h.awaitedSeats()
-	if len(seats) == 0 {
-		return h.Roster
+func readAwaitedSeats(path string) (awaitedSeats, error) {
+	var file awaitedList
+	err := config.ReadJSON(path, &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	wanted := withSeats(h.Roster.Next(), seats)
-	wanted.Version = h.Roster.Version
-	return wanted
+	return awaitedSeats{path, file.Seats}, err
 }
+
+func (s *awaitedSeats) store(list []awaitedSeat) (err error) {
+	if len(list) == 0 {
+		err = sudo.RemoveAll(s.path)
+	} else {
+		err = config.WriteJSON(s.path, awaitedList{config.Version, list})
+	}
+	if err == nil {
+		s.list = list
+	}
+	return err
+}
+
+// Wanted returns the folder's roster with the certifiers that wait for approval.
+func (h *Home) Wanted() *roster.Roster { return withSeats(h.Roster, h.seats.list) }
 
 // Wanted is the same for a folder that is only read. Only the operator's has any such certifiers.
-func Wanted(f *config.Folder) *roster.Roster { return (&Home{Folder: f}).Wanted() }
-
-func (h *Home) awaitedFolderOf(n roster.Node) string {
-	return h.Path(filepath.Join(awaitedDir, foldersDir, setup.NewProvisioner(h.Folder).Path(n)))
+func Wanted(f *config.Folder) *roster.Roster {
+	seats, _ := readAwaitedSeats(f.Path(awaitedFile)) // the commands that need it report a damaged one
+	return withSeats(f.Roster, seats.list)
 }
 
-// keepAwaited makes seats the awaited ones. A folder that waited for any other goes among the retired, so that its key can try again.
-func (h *Home) keepAwaited(seats []awaitedSeat) error {
-	before, err := h.awaitedSeats()
-	if err != nil {
-		return err
-	}
-	for _, old := range before {
-		stays := func(a awaitedSeat) bool { return a.Node.Move() == old.Node.Move() }
-		if dir := h.awaitedFolderOf(old.Node); !slices.ContainsFunc(seats, stays) && config.Exists(dir) {
-			if err := h.moveAside(dir, old.Node); err != nil {
-				return err
-			}
-		}
-	}
-	if len(seats) == 0 {
-		return h.Discard(awaitedDir)
-	}
-	if err := sudo.MkdirAll(h.Path(filepath.Join(awaitedDir, foldersDir)), 0o700, h.Root); err != nil {
-		return err
-	}
-	return errors.Join(config.WriteJSON(h.Path(filepath.Join(awaitedDir, awaitedFile)), awaitedList{config.Version, seats}), config.SyncDir(h.Dir))
-}
-
-// noteAwaited takes over the certifiers that a change has left out of its roster, with their folders.
-func (h *Home) noteAwaited(c *Change) error {
-	if err := h.keepAwaited(c.Awaited); err != nil {
-		return err
-	}
-	for _, a := range c.Awaited {
-		from := h.stagedFolderOf(a.Node)
-		if c.Returning != nil && c.Returning.Name == a.Node.Name {
-			from = h.RetiredFolderOf(a.Node)
-		}
-		if to := h.awaitedFolderOf(a.Node); config.Exists(from) {
-			if err := errors.Join(sudo.MkdirAll(filepath.Dir(to), 0o700), config.Rename(from, to)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// placeSeats puts the folders of the awaited certifiers that the roster has in place, and forgets those. If early is set, it
-// also places one whose predecessor does not run here. One that runs keeps its folder, as the rounds may need it until it is shut out.
-func (h *Home) placeSeats(ctx context.Context, early bool) error {
-	seats, err := h.awaitedSeats()
-	if len(seats) == 0 {
-		return err
-	}
-	var left []awaitedSeat
-	for _, a := range seats {
-		granted := a.isIn(h.Roster)
-		if !granted && a.isOvertakenIn(h.Roster) {
-			h.Say(fmt.Sprintf("another change has given %s away, so the one that waited for approval is called off", a.Node.Name))
-			continue
-		}
-		if granted || early && !h.isRunning(a.Replaces) {
-			if err := h.install(ctx, h.awaitedFolderOf(a.Node), a.Node, &a.Replaces, !a.Node.Key.Equal(a.Replaces.Key)); err != nil {
-				return err
-			}
-		}
-		if !granted {
-			left = append(left, a)
-		}
-	}
-	if len(left) == len(seats) {
+// replaceAwaited gives up some of the awaited certifiers, and adds others. A folder that waited in vain goes among the retired, so that its key can try again.
+func (h *Home) replaceAwaited(over func(awaitedSeat) bool, added []awaitedSeat) error {
+	list := append(slices.DeleteFunc(slices.Clone(h.seats.list), over), added...)
+	if len(added) == 0 && len(list) == len(h.seats.list) {
 		return nil
 	}
-	return h.keepAwaited(left)
+	for _, old := range h.seats.list {
+		stays := func(a awaitedSeat) bool { return a.Node.Move() == old.Node.Move() }
+		if !slices.ContainsFunc(list, stays) && !old.isIn(h.Roster) && h.IsStaged(old.Node) {
+			if err := h.moveAside(h.stagedFolderOf(old.Node), old.Node); err != nil {
+				return err
+			}
+		}
+	}
+	return h.seats.store(list)
 }
 
-// tendSeats proposes the certifiers that the roster still lacks, and then places their folders, so that one can be approved as soon as it runs.
-func (o *Operator) tendSeats(ctx context.Context) error {
-	if err := o.placeSeats(ctx, false); err != nil || o.Wanted() == o.Roster {
-		return err
-	}
-	if err := o.propose(ctx); err != nil {
-		return err
-	}
-	return o.placeSeats(ctx, true)
+// noteAwaited takes over the certifiers that a change has left out of its roster, in place of any that waited for the seats which it gives away.
+func (h *Home) noteAwaited(c *Change) error {
+	return h.replaceAwaited(func(a awaitedSeat) bool {
+		return slices.ContainsFunc(c.newcomers(), func(n roster.Node) bool { return n.Name == a.Node.Name })
+	}, c.Awaited)
+}
+
+// dropDecidedSeats forgets the certifiers that the roster has, and those that it never will.
+func (h *Home) dropDecidedSeats() error {
+	return h.replaceAwaited(func(a awaitedSeat) bool {
+		overtaken := !a.isIn(h.Roster) && a.isOvertakenIn(h.Roster)
+		if overtaken {
+			h.Say(fmt.Sprintf("another change has given %s away, so the one that waited for approval is called off", a.Node.Name))
+		}
+		return overtaken || a.isIn(h.Roster)
+	}, nil)
 }
 
 // propose leaves the Wanted roster with the seats that answered the last survey. If five have approved it, it sees that through.
@@ -184,7 +144,7 @@ func (o *Operator) propose(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request, err := o.requestFor(signed)
+	request, err := o.requestFor(signed, true)
 	if err != nil {
 		return err
 	}
@@ -194,7 +154,7 @@ func (o *Operator) propose(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
-	if err := o.PublishRoster(brief, next, signed); !errors.Is(err, ErrUntaken) { // two of the five may lie
+	if err := o.pressChange(brief, request, next); !errors.Is(err, ErrUntaken) { // two of the five may lie
 		return err
 	}
 	return nil

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -16,26 +17,24 @@ import (
 )
 
 // PlanSuccessor adds to the draft a node on host that takes old's name. It may be called for many nodes.
-func (h *Home) PlanSuccessor(d *Draft, old roster.Node, host setup.Host) error {
+func (h *Home) PlanSuccessor(d *Draft, old roster.Node, host setup.Host) (err error) {
 	n := old
-	if old.Role == roster.Certifier {
-		n.Instance = old.NextInstance(time.Now())
-	} else {
-		n = *d.Roster.Rekey(old.Name, d.Provisioner.NewKey(old.Name))
-	}
+	var key ed25519.PublicKey
 	d.Provisioner.SkipBusyPorts(3)
-	if n.Role == roster.Gateway {
+	switch n.Role {
+	case roster.Certifier:
+		n.Instance, key = old.NextInstance(time.Now()), old.Key
+	case roster.Gateway:
 		if _, err := h.LoadPublic(); err != nil { // it is about to be edited
 			return err
 		}
-		d.relocateGateway(old, host)
+		if d.ClientNames[n.Name] = host.ClientNames(); !d.HasJoined(host) {
+			d.relocateGateway(old, host)
+		}
 	}
-	if err := d.Provisioner.Locate(&n, host); err != nil {
-		return err
-	}
-	d.Roster.Put(n)
+	n, err = d.List(n, key, host)
 	d.Joining, d.Replaced = append(d.Joining, n), append(d.Replaced, old)
-	return nil
+	return err
 }
 
 // relocateGateway gives a gateway its URL on host.
@@ -70,7 +69,7 @@ const firstUserPort = 1024
 // carryKeys copies each moving certifier's key into its new folder under root, if its old folder lies here and has it.
 func (h *Home) carryKeys(d *Draft, root string) error {
 	for i, old := range d.Replaced {
-		if old.Role != roster.Certifier {
+		if old.Role != roster.Certifier || old.On != "" || d.Joining[i].On != "" {
 			continue
 		}
 		key, err := config.ReadSigner(filepath.Join(h.FolderOf(old), config.KeyFile))

@@ -38,13 +38,9 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		return nil, err
 	}
 	nodes := o.Roster.Servers()
-	awaited, err := o.awaitedSeats()
-	if err != nil {
-		return nil, err
-	}
 	var calls sync.WaitGroup
 	var waiting map[string]bool
-	calls.Go(func() { waiting = o.findRunning(ctx, awaited) })
+	calls.Go(func() { waiting = o.findRunning(ctx, o.seats.list) })
 	replies, errs, seen := o.Canvass(ctx, nodes)
 	calls.Wait()
 	if ctx.Err() != nil {
@@ -122,12 +118,14 @@ func (s *Survey) answered(name string) bool {
 
 // runs reports whether a new node answered, which may be a certifier that waits for approval.
 func (s *Survey) runs(n roster.Node) bool {
-	return lists(s.roster, n) && s.answered(n.Name) || s.waiting[n.Name]
+	now, listed := entryOf(s.roster, n)
+	return listed && s.answered(now.Name) || s.waiting[n.Name]
 }
 
-// Works reports whether a new node needs nothing more. Whether a checker gets work is for its seat to decide.
+// Works reports whether a new node needs nothing more. A learner needs its place. Whether a checker gets work is for its seat to decide.
 func (s *Survey) Works(n roster.Node) bool {
-	return lists(s.roster, n) && (s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name])
+	n, listed := entryOf(s.roster, n)
+	return listed && n.Role != roster.Learner && (s.Ready[n.Name] || n.Role == roster.Checker && s.Current[n.Name])
 }
 
 // CountReady counts the ready nodes in a group, leaving one out.

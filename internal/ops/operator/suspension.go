@@ -7,15 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // RecoveryDir holds what a recovery has that may exist nowhere else: certificates
-// and rescued spends. It is apart from the pending change, which another may replace.
+// and rescued spends.
 const RecoveryDir = "recovery"
 
 // A suspension lasts until the next roster. The command that asks for one may be killed, so
@@ -43,25 +41,9 @@ func (h *Home) ForgetSuspension() {
 
 // LiftSuspension publishes the roster again under the next version, which lets suspended shards go on.
 func (o *Operator) LiftSuspension(ctx context.Context) error {
-	if err := o.Commit(o.NewDraft("call off a recovery")); err != nil {
-		return err
-	}
-	if _, err := o.Enact(ctx); err != nil {
+	if err := o.Republish(ctx, "call off a recovery"); err != nil {
 		return err
 	}
 	o.ForgetSuspension()
-	return o.Forget()
-}
-
-// DropUnpublishedRecovery forgets the pending change if that is a recovery whose roster no seat
-// has been sent. Its shards may have come back since, so only a new look may give them up.
-func (h *Home) DropUnpublishedRecovery() error {
-	c, err := h.Pending()
-	if c == nil || h.wasSent() {
-		return err
-	}
-	if !slices.ContainsFunc(c.Lost, func(lost roster.Node) bool { return lists(h.Roster, lost) }) {
-		return nil
-	}
-	return h.Forget()
+	return nil
 }

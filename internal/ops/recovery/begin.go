@@ -16,14 +16,14 @@ import (
 )
 
 // begin takes the first three steps, unless an earlier run has.
-func (r *recovery) begin(ctx context.Context, s *operator.Survey, pending *operator.Change) error {
+func (r *recovery) begin(ctx context.Context, s *operator.Survey, earlier *operator.Change) error {
 	r.noteHolder("a node", s.Latest.Header.Round)
 	for _, n := range r.survivors() {
 		if s.Down[n.Name] {
 			r.client.Down = append(r.client.Down, n.Name)
 		}
 	}
-	resumes := r.resumes(pending)
+	resumes := r.resumes(earlier)
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
 		return r.hearHolders(ctx) // the certifiers may have gone back since
 	}
@@ -41,8 +41,7 @@ func (r *recovery) begin(ctx context.Context, s *operator.Survey, pending *opera
 		return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
 	}
 	operator.CrashPoint("suspended")
-	_, err = r.Enact(ctx)
-	return err
+	return r.Enact(ctx, r.draft)
 }
 
 // firstLook is the first step. If every shard is lost, the certifiers' round says which there are.
@@ -51,7 +50,7 @@ func (r *recovery) firstLook(ctx context.Context) (*newlog.Outlook, error) {
 		if r.Roster.Archive == "" && len(r.Backups) < len(r.Shards) {
 			return nil, errors.New("the network has no archive, so give a backup of each lost shard with --backup")
 		}
-		if err := r.place(); err != nil {
+		if err := r.place(ctx); err != nil {
 			return nil, err
 		}
 		look, err := r.look(ctx, r.client.Look)
@@ -74,12 +73,11 @@ func (r *recovery) giveUp(ctx context.Context, look *newlog.Outlook) error {
 		if err != nil {
 			return err
 		}
-		d, err := r.plan(checked.Restarts)
-		if err != nil {
+		if r.draft, err = r.plan(ctx, checked.Restarts); err != nil {
 			return err
 		}
 		operator.CrashPoint("prepared")
-		if err := r.Commit(d); err != nil {
+		if err := r.Commit(r.draft); err != nil {
 			return err
 		}
 		operator.CrashPoint("committed")
@@ -107,7 +105,7 @@ func (r *recovery) sameLeaves(earlier, later *newlog.Outlook) bool {
 
 // callOff ends a recovery that has published nothing, and lets any suspended shards go on.
 func (r *recovery) callOff(ctx context.Context) error {
-	err := r.DropUnpublishedRecovery()
+	err := r.Abandon()
 	if err == nil && r.suspended {
 		err = r.LiftSuspension(ctx)
 	}
@@ -130,22 +128,20 @@ func (r *recovery) allHaveWorked(cut proof.Cut) bool {
 }
 
 // place chooses the new replicas' machines, if the command names any.
-func (r *recovery) place() (err error) {
+func (r *recovery) place(ctx context.Context) (err error) {
 	if r.Hosts == nil {
 		return nil
 	}
-	staying := slices.DeleteFunc(r.Roster.Servers(), func(n roster.Node) bool { return n.Role == roster.Aggregator && slices.Contains(r.Shards, n.Shard) })
-	r.placed, err = setup.Place(r.replicas(), staying, r.Hosts)
-	if err != nil {
+	trial := r.NewDraft(ctx, r.request) // so that a bad layout is refused before any shard is suspended
+	if r.placed, err = trial.Place(r.replicas(), r.Hosts); err != nil {
 		return err
 	}
-	trial := r.NewDraft(r.request) // so that a bad layout is refused before any shard is suspended
 	for _, n := range r.replicas() {
-		if err := trial.Provisioner.Locate(&n, r.placed[n.Name]); err != nil {
+		if _, err := trial.List(n, nil, r.placed[n.Name]); err != nil {
 			return err
 		}
-		trial.Roster.Put(n)
 	}
+	trial.Roster.StrikeOut(r.Roster)
 	return r.CheckSites(trial)
 }
 
@@ -219,7 +215,7 @@ func (r *recovery) secure(ctx context.Context, block chain.Block) error {
 }
 
 // plan drafts the roster that restarts the lost shards on new replicas. The first of each gets the shard's backup, if it has one.
-func (r *recovery) plan(restarts []roster.Restart) (*operator.Draft, error) {
+func (r *recovery) plan(ctx context.Context, restarts []roster.Restart) (*operator.Draft, error) {
 	if err := r.storeReached(r.holders[earlierAnswer]); err != nil {
 		return nil, err
 	}
@@ -227,15 +223,30 @@ func (r *recovery) plan(restarts []roster.Restart) (*operator.Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := r.NewDraft(r.request)
+	d := r.NewDraft(ctx, r.request)
 	d.Lost, d.Silent, d.Data = r.replicas(), r.silent, map[string]string{}
 	for _, s := range restarts {
 		d.Roster.SetRestart(s)
 		d.Data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]
 	}
 	for _, old := range d.Lost {
+		host, placed := r.placed[old.Name]
+		if !placed {
+			host.Name = old.On
+		}
+		if d.HasJoined(host) && d.Data[old.Name] == "" { // a backup travels in a folder
+			n, err := d.List(old, nil, host)
+			if err != nil {
+				return nil, err
+			}
+			d.Joining = append(d.Joining, n)
+			continue
+		}
 		n := d.Roster.Rekey(old.Name, d.Provisioner.NewKey(old.Name))
-		if host, placed := r.placed[old.Name]; placed && host.Name != old.Machine() {
+		if m, joined := operator.JoinedAs(d.Roster, host.Name); joined {
+			host = setup.Host{Name: m.Host, Site: m.Site}
+		}
+		if old.On != "" || placed && host.Name != old.Machine() {
 			if err := d.Provisioner.Locate(n, host); err != nil {
 				return nil, err
 			}

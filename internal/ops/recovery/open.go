@@ -19,15 +19,15 @@ import (
 
 // chooseShards settles which shards are lost, and which round the network has reached at least.
 // A run that resumes another takes that one's word.
-func (r *recovery) chooseShards(s *operator.Survey, pending *operator.Change) error {
+func (r *recovery) chooseShards(s *operator.Survey, earlier *operator.Change) error {
 	r.all = r.Shards == nil
 	if r.all {
 		r.silent = r.Roster.Shards()
 	}
 	switch {
-	case r.resumes(pending):
-		r.Shards, r.silent = nil, pending.Silent
-		for _, n := range pending.Lost {
+	case r.resumes(earlier):
+		r.Shards, r.silent = nil, earlier.Silent
+		for _, n := range earlier.Lost {
 			r.Shards = append(r.Shards, n.Shard)
 		}
 	case r.all:
@@ -39,17 +39,19 @@ func (r *recovery) chooseShards(s *operator.Survey, pending *operator.Change) er
 			return fmt.Errorf("there is no shard %d", shard)
 		}
 	}
-	return r.recallReached(pending)
+	return r.recallReached()
 }
 
-// resumes reports whether the pending change is this same command's, and its replicas
+// resumes reports whether an earlier change is this same command's, and its replicas
 // can still serve. Any other command starts over, with newer keys and a later restart.
-func (r *recovery) resumes(pending *operator.Change) bool {
-	if pending == nil || pending.Request != r.request {
+func (r *recovery) resumes(earlier *operator.Change) bool {
+	if earlier == nil || earlier.Request != r.request {
 		return false
 	}
-	hasFolder := func(n roster.Node) bool { return config.Exists(filepath.Join(r.FolderOf(n), config.KeyFile)) }
-	return r.Spread() || slices.ContainsFunc(pending.Joining, hasFolder)
+	hasFolder := func(n roster.Node) bool {
+		return n.On != "" || config.Exists(filepath.Join(r.FolderOf(n), config.KeyFile))
+	}
+	return r.Spread() || slices.ContainsFunc(earlier.Joining, hasFolder)
 }
 
 func shardsIn(cut proof.Cut) (shards []uint16) {

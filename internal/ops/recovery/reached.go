@@ -5,7 +5,6 @@ import (
 	"io/fs"
 
 	"keelstone.example/keelstone/internal/cluster/config"
-	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -13,14 +12,14 @@ import (
 const earlierAnswer = "an earlier answer of the certifiers (see the operator's " + setup.ReachedFile + ")"
 
 // recallReached makes a holder of the round that earlier runs have stored.
-func (r *recovery) recallReached(pending *operator.Change) error {
+func (r *recovery) recallReached() error {
 	var stored setup.Reached
 	if err := config.ReadJSON(r.Path(setup.ReachedFile), &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	r.noteHolder(earlierAnswer, stored.Round)
-	if pending != nil {
-		r.noteHolder(earlierAnswer, pending.Round)
+	for _, c := range r.Granted() {
+		r.noteHolder(earlierAnswer, c.Round)
 	}
 	return nil
 }

@@ -52,6 +52,7 @@ type recovery struct {
 	placed  map[string]setup.Host // by replica
 	data    *lostdata.Search
 	client  newlog.Client
+	draft   *operator.Draft // the last that it has committed
 	// silent are other shards that have no leader, and whose leaves may be lost too.
 	silent []uint16
 	// all is set if the command names no shards, and suspended if a certifier may have suspended them.
@@ -85,29 +86,19 @@ func Recover(ctx context.Context, o *operator.Operator, loss Loss) (Recovered, e
 
 func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result Recovered, err error) {
 	if loss.Hosts != nil {
-		if err := o.CheckHosts(true, "--hosts"); err != nil {
+		if err := o.CheckPlaces("--hosts", loss.Hosts...); err != nil {
 			return result, err
 		}
 	}
 	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprintf("recover {%v %v %v}", loss.Shards, loss.Hosts, loss.Backups), holders: map[string]uint64{}}
-	o.Request = r.request
-	pending, err := o.Resume(ctx)
+	o.Ask(r.request)
+	survey, err := o.Settle(ctx)
 	if err != nil {
 		return result, err
 	}
-	survey, err := o.Survey(ctx)
-	if err != nil {
-		return result, err
-	}
-	if !r.resumes(pending) { // another change may have taken its place
-		earlier, err := o.UnreportedRecovery(survey)
-		if err != nil {
-			return result, err
-		}
-		pending = cmp.Or(earlier, pending)
-	}
+	earlier := o.UnreportedRecovery(survey)
 	r.suspended = o.MayBeSuspended()
-	err = r.chooseShards(survey, pending)
+	err = r.chooseShards(survey, earlier)
 	if err == nil {
 		err = r.open(ctx)
 	}
@@ -120,7 +111,7 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 	}()
 
 	r.client.Waiting = advising(r.Waiting, survey.Held)
-	if err := r.begin(ctx, survey, pending); err != nil {
+	if err := r.begin(ctx, survey, earlier); err != nil {
 		return result, err
 	}
 	if err := r.enact(ctx); err != nil {

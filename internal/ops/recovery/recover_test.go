@@ -1,6 +1,9 @@
 package recovery
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -36,12 +39,16 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	must(first.open(t.Context()))
 	first.silent = []uint16{0, 1}
 	first.noteHolder(earlierAnswer, 40)
-	d, err := first.plan([]roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
+	d, err := first.plan(t.Context(), []roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
 	must(err)
 	must(o.Commit(d))
 
-	pending, err := o.Pending()
-	must(err)
+	var stored struct {
+		Changes []operator.Change `json:"changes"`
+	}
+	receipts, err := os.ReadFile(o.Path("unreported.json"))
+	must(errors.Join(err, json.Unmarshal(receipts, &stored)))
+	pending := &stored.Changes[0]
 	second := newRun()
 	must(second.chooseShards(&operator.Survey{Sighting: operator.Sighting{Latest: o.Genesis}}, pending))
 	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
@@ -50,7 +57,7 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	other, later := newRun(), newRun()
 	other.request = "recover 0 from an older backup"
 	must(other.chooseShards(&operator.Survey{Sighting: operator.Sighting{Latest: o.Genesis}}, pending))
-	must(o.Forget()) // as any other change does
+	must(o.Abandon()) // as any other change does
 	must(later.chooseShards(&operator.Survey{Sighting: operator.Sighting{Latest: o.Genesis}}, nil))
 	for which, run := range map[string]*recovery{"the same command": second, "another": other, "one after another change": later} {
 		for round, refused := range map[uint64]bool{39: true, 40: false} {

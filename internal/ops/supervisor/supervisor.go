@@ -98,6 +98,7 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 // scan starts each folder that is new, has a new key or instance under an old name, has
 // just been given the private key that it lacked, or is reprieved or vacated.
 func (s *Supervisor) scan() {
+	s.renamePromoted()
 	dirs, _ := config.NodeDirs(s.Dir) // what cannot be listed now is found next time
 	children := s.current()
 	for _, dir := range append(dirs, config.MachineDirs(s.Dir)...) {

@@ -62,6 +62,9 @@ func followOffice(ctx context.Context, o *operator.Operator, seat int, request s
 		}
 		return o.PlanReturn(d, roster.CertifierName(seat), sitting[:])
 	})
+	if err == nil {
+		o.ExplainReturn(o.Roster.Certifiers()[seat])
+	}
 	return err
 }
 

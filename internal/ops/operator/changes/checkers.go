@@ -13,7 +13,7 @@ import (
 // network. It returns once the seat's certifier knows of it. The checker gets no work
 // until the seat's own operator approves it, so that is not waited for.
 func AddChecker(ctx context.Context, o *operator.Operator, seat int, host setup.Host) (roster.Node, error) {
-	if err := o.CheckHosts(host.Name != "", "--host"); err != nil {
+	if err := o.CheckHost(host); err != nil {
 		return roster.Node{}, err
 	}
 	change, err := o.Begin(ctx, fmt.Sprintf("add a checker for seat %d on %s", seat, host.Name), func(d *operator.Draft, _ *operator.Survey) error {

@@ -27,12 +27,16 @@ func shardsIn(r *roster.Roster, s *operator.Survey) Shards {
 // The shards then split in turn by themselves, and it waits for that if it is asked to. Naming
 // the count makes a repeat harmless. replicas and hosts are as for Split.
 func SplitTo(ctx context.Context, o *operator.Operator, count, replicas int, hosts []setup.Host, wait bool) (now Shards, err error) {
-	if err := o.CheckHosts(hosts != nil, "--hosts"); err != nil {
+	if err := o.CheckPlaces("--hosts", hosts...); err != nil {
 		return now, err
 	}
 	_, err = o.Begin(ctx, fmt.Sprintf("make %d shards", count), func(d *operator.Draft, s *operator.Survey) error {
 		if asked := shardsIn(d.Roster, s); asked.Count+len(asked.Queued) == count {
 			return errDone
+		}
+		hosts, err := hostsOrSpares(ctx, o, hosts)
+		if err != nil {
+			return err
 		}
 		return planSplits(d, s, count, replicas, hosts)
 	})

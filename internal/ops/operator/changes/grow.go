@@ -4,53 +4,74 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
-// Grow brings a shard up to want replicas, and waits until all are ready. To the
-// shard each new one is a replica that lost its disk, as after a Move. hosts are
-// the machines for them, and nil on a local network.
+// Grow asks that a shard have want replicas, and waits until all are ready. The new ones are learners until they have caught up,
+// and then join by pairs. hosts are the machines for them: nil on a local network, or to leave the choice to the seats.
+// To ask for as many as the shard has calls off a growth.
 func Grow(ctx context.Context, o *operator.Operator, shard uint16, want int, hosts []setup.Host) ([]roster.Node, error) {
-	if err := o.CheckHosts(hosts != nil, "--hosts"); err != nil {
+	if err := o.CheckPlaces("--hosts", hosts...); err != nil {
 		return nil, err
 	}
+	have := len(o.Roster.Replicas(shard))
 	_, err := o.Begin(ctx, fmt.Sprintf("grow %d to %d", shard, want), func(d *operator.Draft, s *operator.Survey) error {
-		return planGrowth(d, s, shard, want, hosts)
+		have = len(d.Roster.Replicas(shard))
+		if err := checkGrowth(d.Roster, s, shard, want); err != nil {
+			return err
+		}
+		for index := want; index < roster.MaxReplicas; index++ {
+			d.Drop(shard, index)
+		}
+		d.Roster.Grow(shard, want)
+		for index := have; index < want; index++ {
+			if _, listed := d.Roster.Learner(shard, index); !listed {
+				d.Joining = append(d.Joining, roster.NewNode(roster.Learner, shard, index))
+			}
+		}
+		if hosts != nil || !o.Spread() {
+			return d.Enlist(hosts)
+		}
+		places := d.Joining
+		if d.Joining = nil; len(places) == 0 {
+			return nil
+		}
+		return checkSpares(d.Roster, shard, places[0].Index)
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return nil, err
 	}
-	replicas := o.Roster.Replicas(shard)
-	err = o.Await(ctx, fmt.Sprintf("the replicas of shard %d to start and catch up", shard), func(s *operator.Survey) bool {
-		return s.CountReady(replicas, "") == len(replicas)
+	if _, err := awaitPlaces(ctx, o, roster.NewReplicas(shard, min(have, want), want)); err != nil {
+		return nil, err
+	}
+	return o.Roster.Replicas(shard), o.Await(ctx, fmt.Sprintf("the replicas of shard %d to be ready", shard), func(s *operator.Survey) bool {
+		return !slices.ContainsFunc(o.Roster.Replicas(shard), func(n roster.Node) bool { return !s.Ready[n.Name] })
 	})
-	return replicas, err
 }
 
-// planGrowth refuses a change that would pause the shard: until the newcomers
-// have caught up, the present replicas must make the larger majority by themselves.
-func planGrowth(d *operator.Draft, s *operator.Survey, shard uint16, want int, hosts []setup.Host) error {
-	present := d.Roster.Replicas(shard)
-	have, ready, majority := len(present), s.CountCaughtUp(present, ""), want/2+1
-	switch {
+// checkGrowth refuses one that could not end as things stand, and returns errDone if it has been asked for.
+func checkGrowth(r *roster.Roster, s *operator.Survey, shard uint16, want int) error {
+	present := r.Replicas(shard)
+	have, ready := len(present), s.CountCaughtUp(present, "")
+	switch majority := (have+2)/2 + 1; {
 	case have == 0:
 		return fmt.Errorf("there is no shard %d", shard)
-	case have == want:
+	case r.DesiredReplicas(shard) == want:
 		return errDone
 	case have > want:
 		return fmt.Errorf("shard %d has %d replicas, and cannot shrink", shard, have)
+	case have == want:
+		return nil
 	case s.Unborn(shard):
 		return fmt.Errorf("the split that makes shard %d is not finished", shard)
-	case have == 1:
-		return fmt.Errorf("shard %d would pause while new replicas caught up: growing needs three", shard)
-	case have < majority:
-		return fmt.Errorf("shard %d would pause while so many new replicas caught up: grow it to %d first", shard, have+2)
-	case ready < majority:
+	case have < roster.FewestToChange:
+		return fmt.Errorf("the new replicas of shard %d would be a majority by themselves: growing needs three", shard)
+	case ready < majority: // the newcomers start again as they join, and the others must carry the shard meanwhile
 		return fmt.Errorf("shard %d needs %d replicas to be ready, and has %d: %w", shard, majority, ready, operator.ErrTooFewReady)
 	}
-	d.Joining = roster.NewReplicas(shard, have, want)
-	return d.Enlist(hosts)
+	return nil
 }

@@ -35,15 +35,16 @@ func (l Loss) find(r *roster.Roster) ([]roster.Node, error) {
 	lost := map[string]bool{}
 	for _, by := range []struct {
 		names []string
-		of    func(roster.Node) string
+		of    func(roster.Node) []string
 		none  string
 	}{
-		{l.Sites, func(n roster.Node) string { return n.Site }, "is in the site"},
-		{l.Machines, roster.Node.Machine, "is on the machine"},
-		{l.Nodes, func(n roster.Node) string { return n.Name }, "is called"},
+		{l.Sites, func(n roster.Node) []string { return []string{n.Site} }, "is in the site"},
+		{l.Machines, func(n roster.Node) []string { return []string{n.Machine(), n.On} }, "is on the machine"},
+		{l.Nodes, func(n roster.Node) []string { return []string{n.Name} }, "is called"},
 	} {
 		for _, name := range by.names {
-			found := slices.DeleteFunc(r.Servers(), func(n roster.Node) bool { return name == "" || !strings.EqualFold(by.of(n), name) })
+			matches := func(word string) bool { return name != "" && strings.EqualFold(word, name) }
+			found := slices.DeleteFunc(r.Servers(), func(n roster.Node) bool { return !slices.ContainsFunc(by.of(n), matches) })
 			if len(found) == 0 {
 				return nil, fmt.Errorf("no node %s %q, which may have been replaced already; `keelstone roster show` lists the nodes", by.none, name)
 			}
@@ -60,7 +61,7 @@ func (l Loss) find(r *roster.Roster) ([]roster.Node, error) {
 //
 // Only the wait needs the operator's key after the folders are written. The nodes finish by themselves.
 func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []setup.Host) ([]roster.Node, error) {
-	if err := o.CheckHosts(hosts != nil, "--hosts"); err != nil {
+	if err := o.CheckPlaces("--hosts", hosts...); err != nil {
 		return nil, err
 	}
 	kept := new(keptCopies)
@@ -69,7 +70,11 @@ func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []s
 		if err != nil {
 			return err
 		}
-		if err := planSuccessors(o, d, lost, hosts); err != nil {
+		hosts, err := hostsOrSpares(ctx, o, hosts)
+		if err != nil {
+			return err
+		}
+		if err := planSuccessors(o, d, s, lost, hosts); err != nil {
 			return err
 		}
 		return checkSurvivors(ctx, o, s, lost, kept)
@@ -78,11 +83,14 @@ func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []s
 		return nil, err
 	}
 	o.Say(stepsAfter(o, change))
-	working := map[string]bool{}
-	return change.Joining, o.Await(ctx, "the new nodes to start and catch up", func(s *operator.Survey) bool {
-		for _, n := range change.Joining {
-			if !working[n.Name] && s.Works(n) {
-				working[n.Name] = true
+	successors, working := slices.Clone(change.Joining), map[string]bool{}
+	return successors, o.Await(ctx, "the new nodes to start and catch up", func(s *operator.Survey) bool {
+		for i, n := range change.Joining {
+			if n.Role == roster.Learner && !o.Roster.Planned(n.Shard, n.Index) { // the seats may have gone on to another spare
+				n, _ = o.Roster.Node(n.Place())
+			}
+			if !working[n.Name] && len(n.Key) > 0 && s.Works(n) {
+				successors[i], working[n.Name] = n, true
 				o.Say(fmt.Sprintf("%s runs at %s (%d of %d)", n.Name, n.Address, len(working), len(change.Joining)))
 			}
 		}
@@ -97,15 +105,31 @@ func among(nodes []roster.Node) func(roster.Node) bool {
 }
 
 // planSuccessors places a successor for each lost node, and refuses a layout that is weaker than the last.
-func planSuccessors(o *operator.Operator, d *operator.Draft, lost []roster.Node, hosts []setup.Host) (err error) {
+func planSuccessors(o *operator.Operator, d *operator.Draft, s *operator.Survey, lost []roster.Node, hosts []setup.Host) (err error) {
+	lost = slices.DeleteFunc(slices.Clone(lost), func(n roster.Node) bool {
+		// A lost learner needs a successor only if the operator has asked for its place, and for nothing else to fill that.
+		needless := n.Role == roster.Learner && (!d.Roster.Planned(n.Shard, n.Index) || among(lost)(roster.NewNode(roster.Aggregator, n.Shard, n.Index)))
+		if needless {
+			d.Drop(n.Shard, n.Index)
+		}
+		return needless
+	})
 	var placed map[string]setup.Host
 	if hosts != nil {
-		if placed, err = setup.Place(lost, slices.DeleteFunc(d.Roster.Servers(), among(lost)), hosts); err != nil {
+		if placed, err = d.Place(lost, hosts); err != nil {
 			return err
 		}
 	}
 	for _, old := range lost {
-		if err := o.PlanSuccessor(d, old, placed[old.Name]); err != nil {
+		// A machine starts a node the moment that it is listed, which is safe only for a learner: see operator.awaitOldReplicas.
+		holder, held := d.Roster.Node(old.Place())
+		if host := placed[old.Name]; held && (old.Role == roster.Learner || old.Role == roster.Aggregator && d.HasJoined(host) && !s.Unborn(old.Shard)) {
+			_, err = d.Succeed(holder, host)
+			d.Replaced = append(d.Replaced, holder)
+		} else {
+			err = o.PlanSuccessor(d, old, host)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -118,7 +142,7 @@ func planSuccessors(o *operator.Operator, d *operator.Draft, lost []roster.Node,
 // checkMachines refuses a draft in which one machine could stop something that none could stop before.
 func checkMachines(before *roster.Roster, d *operator.Draft) error {
 	stops := func(r *roster.Roster, with roster.Node) []string {
-		return setup.Stops(r, func(n roster.Node) bool { return strings.EqualFold(n.Machine(), with.Machine()) })
+		return setup.Stops(r.Settled(), func(n roster.Node) bool { return strings.EqualFold(n.Machine(), with.Machine()) })
 	}
 	var fragile []string
 	for _, n := range slices.Concat(d.Replaced, d.Joining) {

@@ -17,9 +17,7 @@ func checkSurvivors(ctx context.Context, o *operator.Operator, s *operator.Surve
 		if s.CaughtUp[n.Name] {
 			return fmt.Errorf("%s on %s runs and has caught up, so it is not lost: stop it first, or name only what is lost", n.Name, n.Machine())
 		}
-		if joining, err := o.IsJoining(n.Name, s); err != nil {
-			return err
-		} else if joining {
+		if o.IsJoining(n.Name, s) {
 			return fmt.Errorf("%s on %s runs and is still joining, so it is not lost: stop it first, or name only what is lost", n.Name, n.Machine())
 		}
 		if n.Role == roster.Certifier && o.Committee() != o.Wanted().Committee() {

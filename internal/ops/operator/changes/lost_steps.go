@@ -22,7 +22,9 @@ func stepsAfter(o *operator.Operator, c *operator.Change) string {
 		switch n.Role {
 		case roster.Certifier:
 			approvals = append(approvals, fmt.Sprintf("keelstone certifier approve --seat %d --address %s THEIR-FOLDER", n.Index, n.Address))
-			if !config.Exists(filepath.Join(o.FolderOf(n), config.KeyFile)) {
+			if n.On != "" {
+				keys = append(keys, fmt.Sprintf("%s writes the folder of %s once five have approved", n.On, n.Name))
+			} else if !config.Exists(filepath.Join(o.FolderOf(n), config.KeyFile)) {
 				keys = append(keys, onMachine(o, n, "keelstone restore %s --from BACKUP"))
 			}
 		case roster.Checker:
@@ -39,7 +41,12 @@ func stepsAfter(o *operator.Operator, c *operator.Change) string {
 		}
 	}
 	var text strings.Builder
-	text.WriteString("The old nodes are shut out. The rest needs no operator's key, and goes on if you stop this command:")
+	if slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return n.Role == roster.Learner }) {
+		text.WriteString("Each old replica that has a learner is shut out once that has caught up, and the other old nodes are now.")
+	} else {
+		text.WriteString("The old nodes are shut out.")
+	}
+	text.WriteString(" The rest needs no operator's key, and goes on if you stop this command:")
 	number := 0
 	step := func(what string, lines []string) {
 		if len(lines) > 0 {
@@ -55,6 +62,9 @@ func stepsAfter(o *operator.Operator, c *operator.Change) string {
 	step("Each seat's operator approves its checkers:", checkers)
 	step(fmt.Sprintf("Each node must run %v. Where another program is installed, it waits for:", o.Roster.Release.Program), programs)
 	step(fmt.Sprintf("Give clients %s. If they use a proxy, point it here, and run `keelstone gateway url` again:", o.PublicPath()), gateways)
+	if number == 0 {
+		return strings.TrimSuffix(text.String(), ":") + "."
+	}
 	return text.String()
 }
 
@@ -62,6 +72,9 @@ func stepsAfter(o *operator.Operator, c *operator.Change) string {
 func machineSteps(o *operator.Operator, nodes []roster.Node) (copies, starts []string) {
 	byMachine := func(a, b roster.Node) int { return strings.Compare(a.Machine(), b.Machine()) }
 	for _, n := range slices.SortedStableFunc(slices.Values(nodes), byMachine) {
+		if n.On != "" {
+			continue
+		}
 		if o.Spread() {
 			copies = append(copies, fmt.Sprintf("%s to %s", o.FolderOf(n), n.Machine()))
 		}

@@ -16,30 +16,6 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Move gives a replica's name to a new, empty one on host, and waits until that
-// has caught up. To its shard this is a replica that lost its disk, which
-// marks and claims already make safe, so the shard's membership never changes.
-func Move(ctx context.Context, o *operator.Operator, name string, host setup.Host) (roster.Node, error) {
-	if err := o.CheckHosts(host.Name != "", "--host"); err != nil {
-		return roster.Node{}, err
-	}
-	change, err := o.Begin(ctx, fmt.Sprintf("move %s to %s", name, host.Name), func(d *operator.Draft, s *operator.Survey) error {
-		old, ok := d.Roster.Node(name)
-		if !ok || old.Role != roster.Aggregator {
-			return fmt.Errorf("%q is not a replica of this network; `keelstone roster show` lists them", name)
-		}
-		if err := checkShardWithout(d.Roster, s, old); err != nil {
-			return err
-		}
-		return d.Replace(old, d.Provisioner.NewKey(name), host)
-	})
-	if err != nil {
-		return roster.Node{}, err
-	}
-	err = o.Await(ctx, name+" to start and catch up", func(s *operator.Survey) bool { return s.Ready[name] })
-	return change.Joining[0], err
-}
-
 // newcomerPatience is how long a replacement that five certifiers have approved
 // waits for a newcomer whose operator holds its key.
 const newcomerPatience = 10 * time.Second
@@ -64,7 +40,7 @@ type Replacement struct {
 // and the certifiers finish by themselves.
 func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key proof.PublicKey, host setup.Host) (Replacement, error) {
 	name := roster.CertifierName(seat)
-	if err := o.CheckHosts(host.Name != "" || o.Spread(), "--host"); err != nil {
+	if err := o.CheckHost(host); err != nil && host.Name != "" {
 		return Replacement{}, err
 	}
 	_, err := o.Begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host.Name), func(d *operator.Draft, s *operator.Survey) error {
@@ -91,10 +67,13 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 				return fmt.Errorf("%s has already used that key: give each node a new key of its own", roster.CertifierName(other))
 			}
 		}
+		to := setup.Host{Name: cmp.Or(host.Name, old.Home()), Site: host.Site}
 		if key == (proof.PublicKey{}) {
-			public = d.Provisioner.NewKey(name)
+			if public = nil; d.HasJoined(to) { // its offers do not outlast a wait for approvals
+				return fmt.Errorf("%s makes its own keys: run `keelstone keygen` there, and give --public-key", to.Name)
+			}
 		}
-		return d.Replace(old, public, setup.Host{Name: cmp.Or(host.Name, old.Machine()), Site: host.Site})
+		return d.Replace(old, public, to)
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return Replacement{}, err

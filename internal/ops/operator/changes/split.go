@@ -25,7 +25,7 @@ type SplitResult struct {
 // and waits until a certified cut shows it. If first is zero it takes the upper
 // half, and if replicas is zero, the usual number. hosts are the machines for the new replicas, and nil on a local network.
 func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8, replicas int, hosts []setup.Host) (SplitResult, error) {
-	if err := o.CheckHosts(hosts != nil, "--hosts"); err != nil {
+	if err := o.CheckPlaces("--hosts", hosts...); err != nil {
 		return SplitResult{}, err
 	}
 	var shard uint16
@@ -42,6 +42,10 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 			if err := checkLastSplitIsOwn(o, s, parent); err != nil {
 				return err
 			}
+		}
+		hosts, err := hostsOrSpares(ctx, o, hosts)
+		if err != nil {
+			return err
 		}
 		return planSplit(d, s, parent, first, replicas, hosts)
 	})

@@ -26,8 +26,14 @@ type Cancellation struct {
 // CancelSplits calls off the splits that have not happened, of one shard or, if parent is nil, of all.
 // It also finishes any calling off that was interrupted.
 func CancelSplits(ctx context.Context, o *operator.Operator, parent *uint16) (Cancellation, error) {
-	if earlier, _ := o.Pending(); earlier != nil && earlier.Request == settleRequest {
-		return settle(ctx, o, nil)
+	if _, err := o.Settle(ctx); err != nil {
+		return Cancellation{}, err
+	}
+	for _, earlier := range o.Granted() {
+		if earlier.Request == settleRequest {
+			o.Ask(settleRequest)
+			return reportSettled(ctx, o, nil, &earlier)
+		}
 	}
 	request := "call off the splits"
 	if parent != nil {
@@ -72,7 +78,7 @@ func planCancellation(r *roster.Roster, s *operator.Survey, parent *uint16) erro
 	return errors.New("no shard is waiting to be split, and a split that has happened cannot be undone")
 }
 
-// settle publishes the second roster, given a cut that has decided. It needs none if that roster is pending.
+// settle publishes the second roster, given a cut that has decided.
 func settle(ctx context.Context, o *operator.Operator, decided proof.Cut) (Cancellation, error) {
 	asked := o.Roster.Cancelling()
 	change, err := o.Begin(ctx, settleRequest, func(d *operator.Draft, s *operator.Survey) error {
@@ -85,13 +91,18 @@ func settle(ctx context.Context, o *operator.Operator, decided proof.Cut) (Cance
 	if err != nil {
 		return Cancellation{}, err
 	}
+	return reportSettled(ctx, o, asked, change)
+}
+
+// reportSettled is given the shards that were being called off before the second roster.
+func reportSettled(ctx context.Context, o *operator.Operator, asked []uint16, change *operator.Change) (Cancellation, error) {
 	result := Cancellation{Cancelled: []uint16{}, TooLate: slices.DeleteFunc(asked, o.Roster.CallsOff)}
 	for _, n := range change.Dropped {
 		if n.Index == 0 {
 			result.Cancelled = append(result.Cancelled, n.Shard)
 		}
 	}
-	err = o.ForgetWhere(func(c *operator.Change) bool {
+	err := o.ForgetWhere(func(c *operator.Change) bool {
 		return slices.ContainsFunc(c.Joining, func(n roster.Node) bool { return n.Role == roster.Aggregator && o.Roster.CallsOff(n.Shard) })
 	})
 	if err != nil {

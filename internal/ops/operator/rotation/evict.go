@@ -12,7 +12,7 @@ import (
 )
 
 // A stranger's replicas may hold spends that no others do. So they give up their names
-// one at a time, as in a Move, while the operator's own copy from them.
+// one at a time, while the operator's own copy from them.
 
 // withheldFor is how long a stranger must give nothing before --force shuts it out.
 const withheldFor = 10 * time.Second
@@ -83,17 +83,15 @@ func holdsOnlyCopy(stranger roster.Node, now, own *roster.Roster) bool {
 func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
 	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold "+
 		"(--force shuts out those that are silent or refuse, and --abandon %[1]d all)", stranger.Shard)
-	var allowed *operator.Survey
 	err := e.Await(ctx, what, func(s *operator.Survey) (mayGo bool) {
-		allowed = s
 		stranger, mayGo = e.choose(s, stranger.Shard, own)
 		return mayGo
 	})
 	if err != nil {
 		return err
 	}
-	e.Request = operator.EvictRequest + stranger.Name
-	d := e.NewDraft(e.Request)
+	e.Ask("evict " + stranger.Name)
+	d := e.NewDraft(ctx, e.Request)
 	d.Evicted = &stranger
 	mine, listed := own.Node(stranger.Name)
 	if listed {
@@ -110,12 +108,12 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 		d.Leaving = &mine // a copy of its folder may lie where the successor's goes
 		e.Say(fmt.Sprintf("%s is not brought back, so that key stays shut out, and a new replica takes the name", mine.Name))
 	}
-	if err := e.CommitChecked(d, allowed); err != nil {
+	if err := e.Commit(d); err != nil {
 		return err
 	}
 	operator.CrashPoint("evicting")
 	e.reclaimedAny[stranger.Shard] = true
-	if _, err := e.Enact(ctx); err != nil {
+	if err := e.Enact(ctx, d); err != nil {
 		return err
 	}
 	e.Say(stranger.Name + " is yours again")
@@ -158,8 +156,8 @@ func (e *eviction) abandons(shard uint16) bool { return slices.Contains(e.how.Ab
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.
 func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
-	e.Request = "accompany " + stranger.Name
-	d := e.NewDraft(e.Request)
+	e.Ask(operator.AccompanyRequest + stranger.Name)
+	d := e.NewDraft(ctx, e.Request)
 	d.Joining = roster.NewReplicas(stranger.Shard, 1, 3)
 	if err := d.Enlist(hostsOf(own.Aggregators())); err != nil {
 		return err
@@ -167,7 +165,7 @@ func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *ros
 	if err := e.Commit(d); err != nil {
 		return err
 	}
-	if _, err := e.Enact(ctx); err != nil {
+	if err := e.Enact(ctx, d); err != nil {
 		return err
 	}
 	return e.Await(ctx, fmt.Sprintf("the new replicas of shard %d to start", stranger.Shard), func(s *operator.Survey) bool {
@@ -197,13 +195,16 @@ func (e *eviction) planSuccessor(d *operator.Draft, stranger roster.Node, own *r
 	if err != nil {
 		return err
 	}
-	err = d.Replace(stranger, d.Provisioner.NewKey(stranger.Name), placed[stranger.Name])
+	err = d.Replace(stranger, nil, placed[stranger.Name])
 	d.Leaving = nil // it has no folder here
 	return err
 }
 
 // claim adds to own a node of held that another copy of the folder made.
 func claim(own *roster.Roster, n roster.Node, held *roster.Roster) {
+	if _, ours := own.Machine(n.On); !ours {
+		n.On = ""
+	}
 	own.Reinstate(n)
 	if restart, ok := held.RestartOf(n.Shard); ok && n.Role == roster.Aggregator {
 		own.SetRestart(restart)

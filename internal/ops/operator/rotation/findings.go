@@ -36,7 +36,9 @@ func examine(ctx context.Context, o *operator.Operator, held *roster.Roster, how
 	if err != nil {
 		return nil, err
 	}
+	own.Nodes = slices.DeleteFunc(own.Nodes, func(n roster.Node) bool { return n.Role == roster.Learner }) // see forgetPlans
 	f := &findings{held: held, own: own, genesis: o.Genesis.Cut}
+	f.keepMachines(ctx, o, how.Keep)
 	f.keepKnown(o, how.Keep)
 	for began := time.Now(); ; time.Sleep(operator.PollEvery) {
 		_, _, f.seen = o.Canvass(ctx, own.Servers())
@@ -66,6 +68,32 @@ func (f *findings) awaited(force bool) string {
 	return ""
 }
 
+// keepMachines adds to f.own the machines that are named, or that run a node which is. It also adds the replicas
+// that the operator's machines say that they run, and so have the keys of: the seats may have put them there.
+func (f *findings) keepMachines(ctx context.Context, o *operator.Operator, keep []string) {
+	reports, _ := o.AskMachines(ctx) // the replicas of one that is silent are taken for a stranger's
+	for i, m := range o.Roster.Machines {
+		nodes := f.held.NodesOn(m.Name)
+		if slices.ContainsFunc(append(nodes, m.Service()), func(n roster.Node) bool { return slices.Contains(keep, n.Name) }) {
+			f.own.RemoveMachine(m.Name)
+			f.own.AddMachine(m)
+		}
+		if !f.ownsMachine(m) || reports[i] == nil || reports[i].Version != f.held.Version {
+			continue
+		}
+		for _, n := range nodes {
+			if n.Role == roster.Aggregator && f.isStranger(n) && slices.Contains(reports[i].Running, n.Name) {
+				claim(f.own, n, f.held)
+			}
+		}
+	}
+}
+
+func (f *findings) ownsMachine(m roster.Machine) bool {
+	mine, _ := f.own.Machine(m.Name)
+	return mine.Key == m.Key && mine.Host == m.Host && mine.Ports == m.Ports
+}
+
 // keepKnown adds to f.own the changes that are known to be the operator's, though this copy of the folder did not make them.
 func (f *findings) keepKnown(o *operator.Operator, keep []string) {
 	if slices.Contains(keep, KeepArchive) {
@@ -91,6 +119,9 @@ func (f *findings) keepKnown(o *operator.Operator, keep []string) {
 // isStranger reports whether an entry has a key or an instance, or lacks a key, that the operator knows nothing of.
 func (f *findings) isStranger(n roster.Node) bool {
 	mine, listed := f.own.Node(n.Name)
+	if n.Role == roster.Learner { // none outlasts the rotation
+		return false
+	}
 	if n.Removed() {
 		return listed && !mine.Removed()
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -27,6 +28,7 @@ const nowhere = "invalid:0"
 func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	m := merger{next: f.own.Next(), used: map[string]bool{}}
 	m.next.Version, m.next.Splits = f.held.Version+1, f.splits()
+	m.forgetPlans()
 	self := roster.NewNode(roster.Operator, 0, 0)
 	self.Key = trust.Key[:]
 	for _, key := range trust.FormerKeys[:min(len(trust.FormerKeys), roster.MaxFormerKeys)] {
@@ -62,6 +64,16 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	m.addFormerKeys(f.held)
 	m.addOperatorKeys(f.held)
 	return m.next
+}
+
+// forgetPlans calls off moves and growth, whose learners examine has left out, since a thief may have changed their places.
+// It also voids every offer that a machine has made.
+func (m *merger) forgetPlans() {
+	r := m.next
+	r.Desired.Growth, r.Desired.Departures = nil, nil
+	for i := range r.Machines {
+		r.Machines[i].Serial = r.Version
+	}
 }
 
 // splits returns one for each shard that a split has made, whatever the roster says of it,
@@ -149,6 +161,9 @@ func (m *merger) addReplica(n roster.Node, usurped bool) {
 		n.Key = unheldKey()
 	}
 	n.FormerKeys, n.ForgottenKeys = nil, 0
+	if machine, ours := m.next.Machine(n.On); !ours || !strings.EqualFold(machine.Host, n.Machine()) {
+		n.On = ""
+	}
 	if setup.CheckHostName(setup.HostOf(n)) != nil {
 		n.Address = nowhere // a host also names a folder
 	}
@@ -247,6 +262,11 @@ func (f *findings) undone() []string {
 			lines = append(lines, fmt.Sprintf("someone else removed %s", n.Name))
 		default:
 			lines = append(lines, fmt.Sprintf("someone else put %s at %q", n.Name, n.Address))
+		}
+	}
+	for _, m := range f.held.Machines {
+		if !f.ownsMachine(m) {
+			lines = append(lines, fmt.Sprintf("someone else added the machine %s at %q: if that was you, `keelstone machine add` it again", m.Name, m.Host))
 		}
 	}
 	if f.held.Archive != f.own.Archive {

@@ -86,6 +86,6 @@ func awaitReturn(ctx context.Context, o *operator.Operator, nodes ...roster.Node
 
 func hasFolder(folders []config.Folder, n roster.Node) bool {
 	return slices.ContainsFunc(folders, func(f config.Folder) bool {
-		return f.Name == n.Name && f.Instance == n.Instance && n.Key.Equal(ed25519.PublicKey(f.PublicKey[:]))
+		return (f.Name == n.Name || n.Role == roster.Aggregator && f.Name == roster.LearnerName(n.Shard, n.Index)) && f.Instance == n.Instance && n.Key.Equal(ed25519.PublicKey(f.PublicKey[:]))
 	})
 }

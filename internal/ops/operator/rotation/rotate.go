@@ -77,13 +77,10 @@ func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []s
 		}
 	}
 	operator.CrashPoint("taken-over")
-	if _, err := o.Resume(ctx); err != nil {
+	if _, err := o.Settle(ctx); err != nil {
 		return nil, err
 	}
 	if err := handOut(o); err != nil { // to the gateways that were kept, or have just got their folders
-		return nil, err
-	}
-	if err := o.Forget(); err != nil { // its folders are written, and its roster may be the old key's
 		return nil, err
 	}
 	if err := evictStrangers(ctx, o, how); err != nil {
@@ -231,7 +228,7 @@ func handOut(o *operator.Operator) error {
 		return err
 	}
 	for _, n := range own.ServingGateways() {
-		if o.IsStaged(n) || !setup.NeedsCertificate(o.FolderOf(n), o.Network.CA) { // an interrupted change is settled first
+		if n.On != "" || o.IsStaged(n) || !setup.NeedsCertificate(o.FolderOf(n), o.Network.CA) { // an interrupted change is settled first
 			continue
 		}
 		if _, err := o.Certify(n, nil); err != nil {
@@ -249,6 +246,11 @@ func explainHandOut(o *operator.Operator) {
 	o.Say(fmt.Sprintf("copy %s into each certifier's folder on its machine, and start any node that a thief has retired, if it has stopped", o.Path(config.TrustFile)))
 	o.Say(fmt.Sprintf("unless gateways have public certificates, copy each one's %s, %s and %s from its folder here, and give clients %s",
 		config.TLSCertFile, config.TLSKeyFile, config.NetworkFile, o.PublicPath()))
+	for _, n := range o.Roster.ServingGateways() {
+		if n.On != "" {
+			o.Say(fmt.Sprintf("afterwards, give %s its certificate with `keelstone gateway renew --dir %s --node %s`", n.On, o.Root, n.Name))
+		}
+	}
 	o.Say("a proxy in front of them needs the new ca from that file first, or it will take them for down")
 }
 

@@ -89,9 +89,7 @@ func enact(ctx context.Context, o *operator.Operator, how Options, plan planner)
 			patience = absentGet
 		}
 		if a, err = prepare(ctx, o, how, next, a, patience); err != nil {
-			if pending, _ := o.Pending(); pending != nil && pending.Switches() { // a seat may still have a killed switch's request
-				_, _ = o.Resume(ctx) // the next command tries again
-			}
+			_ = o.Withdraw(ctx, operator.UpgradeRequest) // a seat may still have a killed switch's request; the next command tries again
 			return Result{}, err
 		}
 		if err := sign(ctx, o, next, a); err != nil {
@@ -148,7 +146,7 @@ func sign(ctx context.Context, o *operator.Operator, next roster.Release, a Answ
 		return err
 	}
 	o.Say(fmt.Sprintf("the nodes switch after round %d", o.Roster.Release.Round))
-	return o.Forget()
+	return o.ForgetOwn()
 }
 
 // await waits for the network to run a release.
