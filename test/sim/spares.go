@@ -277,6 +277,8 @@ func (r *run) awaitRepairs() {
 			return r.Roster.Learners()[0].Name + " is still a learner"
 		case len(s.wishes) > 0 || len(wanted.Departures)+len(wanted.Growth) > 0:
 			return fmt.Sprintf("the operator still waits for %+v", wanted)
+		case slices.ContainsFunc(r.Roster.Aggregators(), func(n roster.Node) bool { return slices.Contains(wanted.Draining, n.Home()) }):
+			return fmt.Sprint(wanted.Draining, " still have replicas")
 		case slices.ContainsFunc(s.learners, func(p *pupil) bool { return p.heir != nil }):
 			return "a learner has not heard of its promotion"
 		}
