@@ -59,7 +59,7 @@ func TestShardZeroGrowsWhileItServesAndThenOutlastsTwoLosses(t *testing.T) {
 		n.AwaitReady(n.Replicas(0)...)
 
 		n.grow(0, 5)
-		n.grow(0, 5) // changes nothing
+		n.grow(0, 5)                                                            // changes nothing
 		n.ask(exitDone, "roster", "show", "--dir", n.Folder()).is("version", 3) // the operator's, and the promotion
 		if nodes := n.client("status").list("nodes"); len(nodes) != 7+5+1 {
 			t.Errorf("status lists %d nodes", len(nodes))

@@ -33,7 +33,7 @@ func (h *Home) noteOwn(next, now *roster.Roster, unbroken bool) error {
 		before, _ := h.Roster.Node(n.Name)
 		mine, listed := own.Node(n.Name)
 		switch {
-		case !h.Roster.ListsInstance(n.Name, n.Key, n.Instance) && !(n.Removed() && before.Removed()):
+		case !h.Roster.ListsInstance(n.Name, n.Key, n.Instance) && (!n.Removed() || !before.Removed()):
 			own.Put(n)
 		case listed && (n.Site != before.Site || n.On != before.On) && n.Machine() == mine.Machine(): // the rest of n may be a thief's
 			if mine.Site = n.Site; n.On != before.On {
