@@ -5,9 +5,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/ops/operator"
 )
 
 // inForce is the roster as a certifier has it, which the operator's folder may have yet to see.
@@ -49,6 +52,34 @@ func TestAMoveKeepsTheOldReplicaUntilItsLearnerHasCaughtUp(t *testing.T) {
 		if again.wait() != 0 || config.Exists(u.path("net/learner-0-2")) {
 			t.Fatal("the second move has failed, or left the old folder in place")
 		}
+	})
+}
+
+// Two of three replicas answer the command's survey, and then miss its roster. They could be cut off, and still serving.
+func TestLearnersWaitForMostOfTheOldReplicas(t *testing.T) {
+	simulateKills(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s")
+		planned, away := make(chan struct{}), make(chan struct{})
+		usual := operator.CrashPoint
+		operator.CrashPoint = func(step string) {
+			if step == "committed" {
+				operator.CrashPoint = usual
+				close(planned)
+				<-away
+			}
+		}
+		u.start("grow --dir net --shard 0")
+		<-planned
+		u.halt("aggregator-0-0", syscall.SIGKILL)
+		u.halt("aggregator-0-1", syscall.SIGKILL)
+		close(away)
+		began := time.Now()
+		u.eventually("the third and the learners to take over", func() bool { return len(u.inForce().Replicas(0)) == 5 })
+		if took := time.Since(began); took < fence.Silence(time.Second) { // of the simulated clock
+			t.Fatalf("they did after %v, when the others could still deny a spend", took)
+		}
+		u.spend(0, 1, 1, "")
 	})
 }
 

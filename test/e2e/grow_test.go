@@ -83,35 +83,22 @@ func TestOnlyShardZeroHasTheSequencersReplicas(t *testing.T) {
 }
 
 // Two of three replicas answer the command's survey, and then fall silent. They could be cut off, and still serving.
+// For a learner the seats keep the same rule: see TestLearnersWaitForMostOfTheOldReplicas.
 func TestNewcomersWaitForMostOfTheOldReplicas(t *testing.T) {
-	for _, command := range [][]string{{"grow", "--shard", "0"}, {"move", "--node", "aggregator-0-1"}, {"move", "--node", "aggregator-0-1", "--at-once"}} {
-		t.Run(strings.Join(command, " "), func(t *testing.T) {
-			n := start(t, "--round", "250ms")
-			n.AwaitReady(n.Replicas(0)...)
-			crashing := n.Program
-			crashing.Env = append(slices.Clone(n.Env), "KEELSTONE_CRASH_AT=adopted")
-			atOnce := slices.Contains(command, "--at-once")
-			n.Replicas(0)[1].MayDie()
-			if out := crashing.Run(append(command, "--dir", n.Folder())...); out.Code != 137 {
-				t.Fatalf("it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
-			}
-			away := n.Replicas(0)[:2]
-			testnet.Kill(away...)
-			job := n.Go(append(command, "--dir", n.Folder(), "--timeout", "6s")...)
-			n.Await("the command to give up", func() bool {
-				n.Adopt()
-				return job.Done()
-			})
-			out, replicas := job.Wait(), n.Replicas(0)
-			if out.Code != exitError || atOnce && strings.Contains(out.Stdout, "wrote ") || len(replicas) != 3 || replicas[1] != away[1] {
-				t.Fatalf("with one old replica it exited with %d, and there are %d: %s", out.Code, len(replicas), out.Stdout+out.Stderr)
-			}
-			if away[0].Start(); !atOnce {
-				away[1].Start()
-				away[1].MayDie()
-			}
-			n.change(command...)
-			n.spend(exitDone, "after", "bob").is("outcome", "certified")
-		})
+	command := []string{"move", "--node", "aggregator-0-1", "--at-once"}
+	n := start(t, "--round", "250ms")
+	n.AwaitReady(n.Replicas(0)...)
+	crashing := n.Program
+	crashing.Env = append(slices.Clone(n.Env), "KEELSTONE_CRASH_AT=adopted")
+	if out := crashing.Run(append(command, "--dir", n.Folder())...); out.Code != 137 {
+		t.Fatalf("it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
 	}
+	away := n.Replicas(0)[:2]
+	testnet.Kill(away...)
+	if out := n.Run(append(command, "--dir", n.Folder(), "--timeout", "3s")...); out.Code != exitError || strings.Contains(out.Stdout, "wrote ") {
+		t.Fatalf("with one old replica it exited with %d: %s", out.Code, out.Stdout+out.Stderr)
+	}
+	away[0].Start()
+	n.change(command...)
+	n.spend(exitDone, "after", "bob").is("outcome", "certified")
 }

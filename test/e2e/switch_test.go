@@ -210,7 +210,9 @@ func TestANewNodeAndItsCommandSayWhichProgramItNeeds(t *testing.T) {
 	release := n.upgrade(exitDone, "switch")
 	for _, command := range []string{"move --node aggregator-0-1", "replace --node aggregator-0-2"} {
 		name := command[strings.LastIndex(command, " ")+1:]
-		n.Nodes(name)[0].Kill()
+		if n.Nodes(name)[0].Kill(); strings.HasPrefix(command, "move") {
+			name = "learner-0-1"
+		}
 		n.Binary = next
 		change := n.Go(append(strings.Fields(command), "--dir", n.Folder())...)
 		n.Binary = old
@@ -225,6 +227,7 @@ func TestANewNodeAndItsCommandSayWhichProgramItNeeds(t *testing.T) {
 		if out := change.Wait(); out.Code != exitDone {
 			t.Fatalf("%s: %+v", command, out)
 		}
+		n.Adopt()
 		n.wantRunning(release, newcomer)
 	}
 }

@@ -104,10 +104,13 @@ func (h *Home) undoEarlier(taken *roster.Roster) error {
 	}
 	if err := config.ReadJSON(h.earlierPath("grounds.json"), &before); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	} else if before.Own == nil {
-		return nil
 	}
-	if err := h.listGateways(before.Gateways, taken); err != nil || !config.Exists(h.Path(setup.OwnFile)) {
+	if err := h.listGateways(before.Gateways, taken); err != nil {
+		return err
+	}
+	network := *h.Network // the change may have added a gateway
+	network.Gateways = network.Gateways[:min(len(network.Gateways), len(taken.Gateways()))]
+	if err := h.keepNetwork(&network); err != nil || before.Own == nil || !config.Exists(h.Path(setup.OwnFile)) {
 		return err
 	}
 	return h.KeepOwn(before.Own)

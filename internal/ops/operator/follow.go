@@ -80,7 +80,9 @@ func (o *Operator) decideReceipts() error {
 			r.Asked, decided = nil, true
 			list = slices.DeleteFunc(list, func(earlier receipt) bool { return earlier.Request == r.Request })
 		case r.RosterVersion <= o.Roster.Version:
-			if decided = true; r.Request != o.Request && len(r.Joining)+len(r.leavers()) > 0 { // of any other, a later roster does not show whether it was chosen
+			// Of a change with no nodes, a still later roster does not show whether it was chosen.
+			certain := r.RosterVersion >= o.Roster.SignedVersion() || len(r.Joining)+len(r.leavers()) > 0
+			if decided = true; certain && r.Request != o.Request {
 				o.Say(fmt.Sprintf("called off an interrupted change that the network never took (%s): if it is still wanted, its command plans it afresh", r.Request))
 			}
 			if o.current != nil && o.current.Asked == r.Asked {
