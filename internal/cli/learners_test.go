@@ -79,7 +79,9 @@ func TestLearnersWaitForMostOfTheOldReplicas(t *testing.T) {
 		if took := time.Since(began); took < fence.Silence(time.Second) { // of the simulated clock
 			t.Fatalf("they did after %v, when the others could still deny a spend", took)
 		}
-		u.spend(0, 1, 1, "")
+		u.eventually("them to elect a leader, and take a spend", func() bool {
+			return u.start("spend NET --key owner --source %s --payload %s", hash(1), hash(1)).wait() == 0
+		})
 	})
 }
 
