@@ -75,13 +75,12 @@ func TestLearnersWaitForMostOfTheOldReplicas(t *testing.T) {
 		u.halt("aggregator-0-1", syscall.SIGKILL)
 		close(away)
 		began := time.Now()
-		u.eventually("the third and the learners to take over", func() bool { return len(u.inForce().Replicas(0)) == 5 })
+		u.eventually("the third and the learners to be the shard", func() bool { return len(u.inForce().Replicas(0)) == 5 })
 		if took := time.Since(began); took < fence.Silence(time.Second) { // of the simulated clock
 			t.Fatalf("they did after %v, when the others could still deny a spend", took)
 		}
-		u.eventually("them to elect a leader, and take a spend", func() bool {
-			return u.start("spend NET --key owner --source %s --payload %s", hash(1), hash(1)).wait() == 0
-		})
+		u.startNodes() // the rounds need the sequencer's record, which those two may alone have
+		u.spend(0, 1, 1, "")
 	})
 }
 
