@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -36,10 +37,14 @@ type learning struct {
 	wanted   proof.Position // a seat's mark that the log lacked
 	vouched  uint64         // the highest index that it has told a seat that it holds
 	markTerm uint64         // the highest in any seat's mark
+	rivals   uint8          // a bit for each seat whose last mark has a position of this log, and another link
 	trimmed  uint8          // a bit for each source in a row whose log starts too late
 }
 
-func (s *learning) noteMark(mark proof.Position, held bool) {
+func (s *learning) noteMark(seat int, mark proof.Position, held, reached bool) {
+	if s.rivals &^= 1 << seat; reached && !held {
+		s.rivals |= 1 << seat
+	}
 	s.markTerm = max(s.markTerm, mark.Term)
 	if held {
 		s.vouched = max(s.vouched, mark.Index)
@@ -99,7 +104,7 @@ func (l *Log) dropDamaged(p proof.Position) {
 // changeSource goes on with the next replica, from the next tick. That one's log is compared from the last marked entry on.
 func (l *Log) changeSource() {
 	s := l.learning
-	s.turn, s.serial, s.after, s.fedAt = s.turn+1, 0, l.Marked(), l.env.Elapsed()
+	s.turn, s.serial, s.rivals, s.after, s.fedAt = s.turn+1, 0, 0, l.Marked(), l.env.Elapsed()
 }
 
 func (l *Log) pull() {
@@ -166,6 +171,8 @@ func (l *Log) endPull(from roster.Node, m *Pulled, fed bool) {
 	switch {
 	case m.Leads && s.leader != from.Name:
 		s.leader, s.turn = from.Name, -1
+		l.changeSource()
+	case s.after == m.Last && bits.OnesCount8(s.rivals) >= grantsToHold: // the source lies
 		l.changeSource()
 	case fed && s.after != m.Last:
 		l.pull()

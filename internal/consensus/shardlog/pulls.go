@@ -85,14 +85,14 @@ func (l *Log) onPull(learner roster.Node, p *Pull) {
 }
 
 // Holds finds out whether the disk has the log up to a seat's mark, and then calls done. It gives up on a disk that has stalled.
-func (l *Log) Holds(mark proof.Position, link proof.Hash, done func(holds bool)) {
+func (l *Log) Holds(seat int, mark proof.Position, link proof.Hash, done func(holds bool)) {
 	holds := func() bool {
 		_, damaged := l.wal.Damaged()
 		named := l.wal.Contains(mark) && (link.IsZero() || link == l.wal.Link(mark.Index))
 		return !l.closed && !damaged && (named || mark.Index <= l.certified())
 	}
 	if l.learning != nil {
-		l.learning.noteMark(mark, holds())
+		l.learning.noteMark(seat, mark, holds(), l.wal.Contains(mark))
 	}
 	changes, giveUp := l.wal.Changes(), l.env.Elapsed()+stallAfter
 	var look func()

@@ -112,7 +112,7 @@ func (l *Learner) Handle(from roster.Node, m any) {
 
 // Answer tells a seat whether a log holds its mark. Replicas answer in the same way. rest gives all but that.
 func Answer(env loop.Env, log *shardlog.Log, seat roster.Node, m *wire.MarkQuery, rest func() wire.Holding) {
-	log.Holds(m.At, m.Link, func(holds bool) {
+	log.Holds(seat.Index, m.At, m.Link, func(holds bool) {
 		answer := rest()
 		answer.Serial, answer.Roster, answer.Mark = m.Serial, env.Roster().Version, holds
 		env.Send(seat.Name, &answer)
