@@ -23,5 +23,9 @@ func init() {
 			by(repairPackage, "TestAPromotionNeedsAMarkFromAfterTheClosing"),
 		plant("repair-blames-others-for-its-own-cut", repairPackage+"/presence.go", `if p.within(lately, p.anybodyAt) {`, `if true {`).
 			by(repairPackage, "TestASeatThatIsCutOffOrSuspendedBlamesNobody"),
+		plant("repair-seats-note-a-closed-replicas-marks", "internal/consensus/fence/verify.go", ` || nodes.Closed(shard, int(replica))`, ``).
+			by("internal/consensus/shardlog", "TestNoMarkRestsOnAReplicaWhosePlaceIsClosed"),
+		plant("repair-growth-confirmed-by-the-old-majority", "internal/consensus/shardlog/confirm.go", `l.mayCount()`, `len(l.names)`).
+			by("internal/consensus/shardlog", "TestALeaderOfAShardThatIsAboutToGrowIsNotConfirmedByTwo"),
 	)
 }
