@@ -33,6 +33,7 @@ func TestAMoveKeepsTheOldReplicaUntilItsLearnerHasCaughtUp(t *testing.T) {
 
 		u.halt("aggregator-0-0", syscall.SIGKILL) // so the shard needs the replica that is to move
 		bound := u.spend(0, 1, 1, "")
+		time.Sleep(15 * time.Second) // of the simulated clock, in which every seat comes to miss it
 		u.start("node %s", u.path("net/learner-0-2"))
 		u.wantRefusal("learner-0-2 to catch up", "move --dir net --node %s --timeout 20s", name)
 		if !u.replica(name).Key.Equal(old.Key) {
