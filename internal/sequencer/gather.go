@@ -29,9 +29,10 @@ const agendasPerSigner = 16
 
 // gather is a round that has closed and has no header yet.
 type gather struct {
-	closed time.Duration
-	halfIn time.Duration // when half of the shards had made their final offers; 0 until then
-	wait   *ballot.Wait  // nil unless it has been held
+	closed     time.Duration
+	halfIn     time.Duration // when half of the shards had made their final offers; 0 until then
+	graceUntil time.Duration // see grace.go; 0 until its patience has ended
+	wait       *ballot.Wait  // nil unless it has been held
 }
 
 // failure is why the attempt ends, if the round is not sealed in time.
@@ -160,7 +161,18 @@ func (s *Sequencer) sealIfDone() {
 	if g.halfIn != 0 {
 		wait = min(2*(g.halfIn-g.closed), maxPatience)
 	}
-	if final == len(parent.Cut) || now-g.closed >= max(wait, s.patience()) {
+	late := s.lateShards(parent)
+	if len(late) > 0 && now-g.closed < max(wait, s.patience()) {
+		return
+	}
+	if g.graceUntil == 0 {
+		g.graceUntil = min(now+s.grace(), g.closed+maxPatience)
+		s.noteLate(parent, late)
+		if len(late) > 0 && now < g.graceUntil {
+			s.after(g.graceUntil-now, s.sealIfDone)
+		}
+	}
+	if now >= g.graceUntil || !slices.ContainsFunc(late, s.earnsGrace) {
 		s.seal(parent, g)
 	}
 }

@@ -88,6 +88,7 @@ type Sequencer struct {
 	nextTick      time.Duration
 	extra         extraRound
 	pulses        pulses
+	credits       map[uint16]int // by shard: see grace.go
 	lastCensus    *census
 	handoverAfter time.Duration // a failed handover is not tried again before this
 	heldBackUntil time.Duration // until then, headers are dated to suit the slowest clock
@@ -101,7 +102,7 @@ func start(env loop.Env, host History, c *Candidate, term uint64, cfg Config) *S
 	if cfg.FailAttempt == nil {
 		cfg.FailAttempt = func() bool { return fault.Active("sequencer.fail") }
 	}
-	s := &Sequencer{env: env, host: host, cfg: cfg, candidate: c, nonce: env.Rand().Uint64(), began: env.Elapsed(), pulses: pulses{}}
+	s := &Sequencer{env: env, host: host, cfg: cfg, candidate: c, nonce: env.Rand().Uint64(), began: env.Elapsed(), pulses: pulses{}, credits: map[uint16]int{}}
 	s.ballot.Term, s.network, s.lease = term, env.Network, newLease(s.began, cfg.Timeout)
 	s.catchUp(host)
 	s.slack = int(min(term-min(term, s.latest.Certificate.Term+1), maxSlack)) // each term in between has certified nothing

@@ -140,9 +140,10 @@ func (r *Replica) stalled(now time.Duration) bool {
 func (r *Replica) seatsInReach() uint8 { return r.reach.Seats() & r.routes.Prompt() }
 
 // late reports whether the work is late in a way that another leader's might not be. Anyone may
-// miss one round, memory runs short because certification is slow, and any leader waits for a split.
+// miss one round, memory runs short because certification is slow, and any leader waits for a split or a slow seat.
 func (t *term) late(behind flow.Bottleneck) bool {
-	stageBehind := behind != flow.NoBottleneck && behind != flow.MemoryShort && !t.proposer.AwaitsSplit()
+	forSeats := t.proposer.WaitsForSeats() && behind == flow.SlicesBehind
+	stageBehind := behind != flow.NoBottleneck && behind != flow.MemoryShort && !t.proposer.AwaitsSplit() && !forSeats
 	return stageBehind || t.proposer.Missed() > 1
 }
 

@@ -182,8 +182,14 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	v := c.judge(load, now)
 	c.bucket.fill(v, now)
 	c.reviewDemand(now)
+	pressed := v.Bottleneck != NoBottleneck || c.gauges.Flooded(now) || c.CatchingUp(now) || c.demand.overFor(now) > 0
+	c.atEase = !pressed && c.schedule.lastStep() < c.allowed()
 	return v
 }
+
+// AtEase reports whether the shard kept up with room to spare at the last Review. A late step or mark then shows a
+// machine's pause, which will be over in a moment, and no lack of capacity. So the round's last step is not cut short for it.
+func (c *Controller) AtEase() bool { return c.atEase }
 
 // Wait is how long a new spend would queue as of the last Review, beyond what a slow log explains.
 func (c *Controller) Wait() time.Duration { return c.wait }

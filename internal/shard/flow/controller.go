@@ -20,6 +20,7 @@ type Controller struct {
 	window    window
 	schedule  schedule
 
+	atEase        bool          // see AtEase
 	wait          time.Duration // see Wait
 	silentAt      time.Duration // five seats last were
 	behindAt      time.Duration // a stage last was

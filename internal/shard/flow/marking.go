@@ -3,6 +3,8 @@ package flow
 import (
 	"math"
 	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // marking tells the part of the log's time that refusing spends would shorten from the part
@@ -58,7 +60,11 @@ func (c *Controller) RipeAfter(now time.Duration) time.Duration {
 
 // Ripe reports whether a last step may take an unmarked entry of this age: its mark should come soon, and is not overdue.
 func (c *Controller) Ripe(age, now time.Duration) bool {
-	return age >= c.RipeAfter(now)-ripeSlack && age <= c.marking.slow+c.marking.slow/4
+	overdue := c.marking.slow + c.marking.slow/4
+	if c.atEase {
+		overdue += wire.MinPatience
+	}
+	return age >= c.RipeAfter(now)-ripeSlack && age <= overdue
 }
 
 // wait is how long a new spend would wait for its mark, given how long the oldest entry has. Age alone shows a very

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A leader does not wait for a round to close. It takes a step when half the
 // time to the close has passed, and again and again, so that the close leaves
@@ -8,11 +11,15 @@ import "time"
 // These are the longest and shortest gaps, as divisors of a round.
 const longestGap, shortestGap = 2, 12
 
+// steadyWithin is how far the latest last steps may be from the usual one, and still be put down to chance.
+const steadyWithin = 60 * time.Millisecond
+
 // schedule is when a leader takes its steps.
 type schedule struct {
 	stepped   time.Duration    // the latest began
 	hurry     bool             // the next is not to wait for its time
 	lastSteps [2]time.Duration // how long the last steps of the latest slices took
+	usual     time.Duration    // and those of the last several, of which a slow one counts for little
 	cosigning roundTrip        // from asking the followers about a step to the first signature
 }
 
@@ -55,12 +62,19 @@ func (c *Controller) SliceLimit() int { return c.limits.MaxSlice }
 // StepLimit is half the window, so that the link is not idle while a step is built or checked.
 func (c *Controller) StepLimit() int { return c.window.size() / 2 }
 
-// LastStepLimit is what the window has room for. A last step cannot wait for more.
-func (c *Controller) LastStepLimit() int { return max(c.window.room(), minWindow) }
+// LastStepLimit is what the window has room for, as a last step cannot wait for more. At ease it is the whole window.
+func (c *Controller) LastStepLimit() int {
+	if c.atEase {
+		return c.window.size()
+	}
+	return max(c.window.room(), minWindow)
+}
 
 // NoteLastStep takes the time from a slice's last step to its offer, or to the end of its Detour.
 func (c *Controller) NoteLastStep(took time.Duration) {
-	c.schedule.lastSteps = [2]time.Duration{took, c.schedule.lastSteps[0]}
+	s := &c.schedule
+	s.lastSteps, s.usual = [2]time.Duration{took, s.lastSteps[0]}, cmp.Or(s.usual, took)
+	s.usual += min(took-s.usual, steadyWithin/3) / 4
 }
 
 // NoteCosigned takes a follower's signature of a step, even if that came too late for its round.
@@ -84,10 +98,17 @@ func (c *Controller) forgetOutage(now time.Duration) {
 // sequencer: what the window says, or more if the last two both took more. It
 // needs the seats and a follower, who work at the same time. The trip to the
 // sequencer counts both ways, since word of the close came by it.
+//
+// A steady shard goes by its usual time alone. The spends that a last step leaves behind wait longest of all, so each
+// one that starts early for a chance delay adds to the p99, and the round must wait for the other shards anyway.
 func (c *Controller) reach(weight int) time.Duration {
-	filled := min(float64(c.window.load()+weight)/float64(c.window.size()), 1)
-	expected := max(c.distance(), c.schedule.cosigning.time()) + time.Duration(filled*float64(flightTime))
-	seen := c.schedule.lastStep()
+	expected, seen := max(c.distance(), c.schedule.cosigning.time()), c.schedule.lastStep()
+	if c.atEase && seen > 0 && (seen-c.schedule.usual).Abs() < steadyWithin {
+		seen = c.schedule.usual
+	} else {
+		filled := min(float64(c.window.load()+weight)/float64(c.window.size()), 1)
+		expected += time.Duration(filled * float64(flightTime))
+	}
 	return max(expected, seen+seen/4) + c.gauges.sequencer.time()
 }
 

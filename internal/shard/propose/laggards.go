@@ -14,6 +14,9 @@ const (
 	paceSetter = 3
 	// headStart is how long after the first the third is waited for: five may be down or failing.
 	headStart = 300 * time.Millisecond
+	// A step waits for seats once it has lacked five attestations for twice as long as it took to get three, and for leastWait.
+	// The backlog that this leaves is put down to them for blameFor.
+	leastWait, blameFor = 100 * time.Millisecond, 500 * time.Millisecond
 )
 
 // noteVote follows each attestation that is counted, and sets when the other seats' are due.
@@ -22,7 +25,7 @@ func (st *step) noteVote(now time.Duration) {
 	case 1:
 		st.dueAt = cmp.Or(st.dueAt, now+headStart)
 	case paceSetter:
-		st.dueAt = min(st.dueAt, now)
+		st.dueAt, st.timing.thirdAt = min(st.dueAt, now), now
 	}
 }
 
@@ -36,6 +39,20 @@ func (p *Proposer) NoteLaggards() {
 			p.cfg.Routes.noteOwing(seat, since)
 		}
 	}
+}
+
+// WaitsForSeats reports whether steps are late only for their last two attestations. Three prompt ones, of which
+// one is honest, show that this leader's cores and link do their part. Another leader would wait for the same seats.
+func (p *Proposer) WaitsForSeats() bool {
+	now := p.env.Elapsed()
+	for _, s := range p.slices {
+		for _, st := range s.steps[s.landed():] {
+			if third := st.timing.thirdAt; third != 0 && !st.hasQuorum() && now-third > max(2*(third-st.start), leastWait) {
+				p.staffing.blamedUntil = now + blameFor
+			}
+		}
+	}
+	return now < p.staffing.blamedUntil
 }
 
 // owedSince returns when the oldest step was due that a seat has not attested, from a

@@ -27,9 +27,11 @@ const (
 
 // staffing is a term's choice of seats for the slices to come.
 type staffing struct {
-	rota rota
-	busy bool         // the latest slice with spends had enough of them attested
-	next ballot.Seats // for the next slice; zero until it is chosen
+	rota        rota
+	spare       spare
+	blamedUntil time.Duration // see WaitsForSeats
+	busy        bool          // the latest slice with spends had enough of them attested
+	next        ballot.Seats  // for the next slice; zero until it is chosen
 }
 
 // staff is the seats that check one slice.
@@ -52,10 +54,11 @@ type staff struct {
 // timing is when the seats attested one step.
 type timing struct {
 	attestedAt [proof.CommitteeSize]time.Duration
-	// pace is when the third did, less its round trip. It is zero until then.
-	pace   time.Duration
-	due    time.Duration // when the others must have
-	judged bool
+	// pace is thirdAt less that seat's round trip. Both are zero until three have.
+	thirdAt time.Duration
+	pace    time.Duration
+	due     time.Duration // when the others must have
+	judged  bool
 }
 
 // checkingSeats returns the seats that the next step will go to.
@@ -66,7 +69,8 @@ func (p *Proposer) checkingSeats() ballot.Seats {
 	if p.staffing.next == 0 {
 		p.staffing.next = allSeats
 		if p.staffing.busy {
-			p.staffing.next = p.staffing.rota.choose(p.prospects(), p.env.Elapsed())
+			seats := p.prospects()
+			p.staffing.next = p.withSpare(p.staffing.rota.choose(seats, p.env.Elapsed()), seats)
 		}
 	}
 	return p.staffing.next
@@ -280,13 +284,17 @@ func (s *slice) noteLanding(number int) {
 	s.outbox.trim(uint8(number), keep)
 }
 
-func (s *slice) heavy() bool { return s.best != nil && s.best.weight >= busySteps*s.p.flow.MinStep() }
+// heavy reports whether much of the slice is attested, or all that its window had room for. On a thin link that is little, and seven copies would make it less.
+func (s *slice) heavy() bool {
+	return s.best != nil && (s.best.weight >= busySteps*s.p.flow.MinStep() || s.cramped)
+}
 
 // dismissStaff is for a slice that ends. After one that was light, or got little attested, all seats get the next.
 func (s *slice) dismissStaff() {
 	for _, st := range s.steps {
 		s.judge(st)
 	}
+	s.p.staffing.spare.noteSlice(s.staff.late &^ s.staff.bypassed)
 	if s.weight > 0 && s.p.staffing.busy && !s.heavy() {
 		s.p.staffing.busy, s.p.staffing.next = false, 0
 	}

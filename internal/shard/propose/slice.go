@@ -35,6 +35,7 @@ type slice struct {
 	before  proof.Hash     // the digest of the roots there
 	state   state
 	weight  int
+	cramped bool // the window has kept spends out of some step
 	steps   []*step
 	best    *step // the latest that may be offered
 	staff   staff

@@ -163,7 +163,7 @@ func (p *Proposer) takeStep(s *slice, next stretch, then state) {
 	if next.weight > 0 {
 		st.flight, p.hurry.launchedAt = p.flow.Launch(next.weight, st.start), st.start
 	}
-	s.id.Step = uint8(len(s.steps))
+	s.id.Step, s.cramped = uint8(len(s.steps)), s.cramped || next.full
 	s.steps, s.weight, s.state = append(s.steps, st), st.weight, then
 	p.supply(s.staff.called, p.ledger.Top().Index, st.end)
 	if len(s.steps) == 1 {

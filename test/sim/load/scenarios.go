@@ -97,7 +97,7 @@ var Scenarios = append([]Scenario{
 	{Name: "weak-certifiers", layout: Layout{Shards: 2}, play: weakCertifiers},
 	{Name: "silent-certifiers", layout: Layout{Shards: 2}, play: silentCertifiers},
 	{Name: "lookup-flood", layout: Layout{ReplicaCores: 1}, play: lookupFlood},
-}, slices.Concat(gatewayScenarios, siteScenarios, shortRoundScenarios)...)
+}, slices.Concat(gatewayScenarios, siteScenarios, roughScenarios, shortRoundScenarios)...)
 
 // warmUp offers some traffic until the shard has settled.
 func (r *run) warmUp(offered traffic) {
