@@ -44,3 +44,12 @@ The run was of f235dad6, once for each case, on 51 machines for nine minutes. No
 The servers took 169 µs a spend, down from 216. With phones the gateways took 130 in place of 39, and the twentieth of phones that use HTTPS took over a quarter of that.
 
 **Why the last were last.** The best seconds had a p99 of 1,260 to 1,290 ms, so the protocol alone would pass. The misses are the rounds in which one machine was slow. Shard 1's leader lost 10% of its cores to another tenant, and that shard's p99 was 2,319 ms. One checking seat lost 13%. When all seven seats checked, the two slowest did not count. With five, each one counts until a reserve is called. So the cheaper design has the longer tail, which we had not expected.
+
+## Third run: a repair and an upgrade at the peak
+
+Machines now join, and repair the network themselves. Followers no longer check owners' signatures, so a new leader must first check its tail. One machine cannot show a copy of 250M leaves over a distant link beside the peak, nor a switch of 39 machines. So, in the same layout with two spares, and every machine joined:
+
+1. What are the wait and its phases now?
+2. Is a destroyed machine's replica repaired with no person, with nothing refused, and what does the copy cost the p99?
+3. Does a switch to another program pass at that load, with nothing refused and a pause under 3 s?
+4. What does the loss of a site cost now, and what do the nodes' logs say of its slowest spends?
