@@ -65,6 +65,9 @@ func TestForgedSpendsInALargeEntryLose(t *testing.T) {
 			if !n.RunUntil((flow.DeadlineRounds-1)*time.Second, func() bool { return n.leader(1) != liar && n.open() }) {
 				t.Fatal("the liar still leads")
 			}
+			if pending := n.replica(n.leader(1)).term.admitter.Pending(); pending > 50 {
+				t.Fatalf("%d states are pending, so a forgery comes first for some", pending)
+			}
 			bound := n.expect(wire.Bound, n.offer(spends...))
 			if dies {
 				n.Node(liar).Restart()

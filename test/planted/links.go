@@ -11,7 +11,7 @@ const (
 func init() {
 	bugs = append(bugs,
 		plant("link-leaves-out-the-data", logFolder+"/wal/link.go", `sha256.Sum256(e.Data)`, `sha256.Sum256(nil)`).in(sim.ForgedHistories),
-		plant("follower-ignores-the-grants", linksFile, `!isNew || l.agreesWithGrants(leader, e)`, `true`).in(sim.ForgedHistories),
+		plant("follower-ignores-the-grants", linksFile, `!isNew || l.agreesWithGrants(leader, e)`, `true`).by(logFolder, forging),
 		plant("granted-entries-are-replaced", linksFile, `case l.holdsWith(e, g):`, `case l.holdsWith(e, g), l.holds(g):`).by(logFolder, forging),
 		plant("granted-entries-are-dropped", linksFile, `	case !linked:
 		l.askForTrace(leader)`, `	case !linked:
