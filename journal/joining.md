@@ -59,4 +59,6 @@ On one crowded computer, with twelve machines in four sites of network namespace
 | What is copied to a machine | Its folders, again at each change | One public file of 30 KB, once |
 | A service's cost, idle | | 0.4 to 0.5% of a core, and 36 MB |
 
-`test/manual/machines.sh` runs the manual's own commands, in 13 s. It has no systemd, so the unit's confinement is only checked by `systemd-analyze verify`.
+`test/manual/machines.sh` runs the manual's own commands, in 13 s. The same machines were then taken once, by a script that is not kept, through the loss of a certifier's machine and of a gateway's, a rotation, a `recover`, a drain, a split and an unattended repair. No folder was copied. A slip in that script restored a certifier's backup before its move was approved, and the service ran it as the old instance. It now runs no folder that the roster has on another host.
+
+Neither script has systemd, so the unit's confinement is only checked by `systemd-analyze verify`.
