@@ -130,6 +130,15 @@ func TestADrainGoesOnWithNoCommandAndKeepsThreeReplicas(t *testing.T) {
 		if moved := u.run(0, "machine drain --dir net spare-1")["moved"].([]any); len(moved) != len(names) {
 			t.Fatalf("it moved %v", moved)
 		}
+		u.run(0, "machine drain --dir net spare-1 --cancel")
+		before := u.rosterVersion()
+		u.killAt("shown", "move --node "+names[0]) // to any spare, so its receipt names no successor
+		u.otherChange()
+		u.run(0, "move --dir net --node %s --timeout 1m", names[0])
+		if made := u.rosterVersion() - before; made != 3+stepsOfAMove { // with the other change, and the step that adds the learner
+			t.Fatalf("a move that was run again has made %d rosters", made)
+		}
+		u.run(0, "machine drain --dir net spare-1")
 		u.run(0, "machine remove --dir net spare-1")
 		u.halt("aggregator-0-0", syscall.SIGKILL)
 		u.halt("aggregator-1-0", syscall.SIGKILL)

@@ -53,6 +53,15 @@ func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, 
 // Ask says what this command is for, as in Change.Request.
 func (o *Operator) Ask(request string) { o.Request, o.current = request, o.receipts.last(request) }
 
+// Unreported returns the change that the seats granted to an earlier run of this command, which did not report its end, or nil.
+// Only a change that names no new node need ask, as Begin knows the others again.
+func (o *Operator) Unreported() *Change {
+	if o.current == nil || !o.current.granted() {
+		return nil
+	}
+	return &o.current.Change
+}
+
 // ErrTooFewReady ends a plan's complaint that the change would stop rounds or endanger data.
 var ErrTooFewReady = errors.New("bring them back first")
 
@@ -117,7 +126,7 @@ func (o *Operator) Commit(d *Draft) (err error) {
 	}
 	CrashPoint("staged")
 	stays := func(old receipt) bool {
-		return !old.granted() || old.Request != r.Request && len(old.newcomersIn(o.Wanted())) > 0
+		return !old.granted() || old.Request != r.Request && (len(old.newcomersIn(o.Wanted())) > 0 || old.leavesToSeats())
 	}
 	if err := o.receipts.store(append(o.receipts.such(stays), r)); err != nil {
 		return err
@@ -273,7 +282,7 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	return s, o.ForgetWhere(func(c *Change) bool {
 		// A recovery or a handover has steps left. A second replacement or split would do harm.
 		if len(c.Joining) == 0 || c.Lost != nil || c.Replaced != nil || c.SplitsOff() != 0 {
-			return false
+			return c.leavesToSeats()
 		}
 		n := c.Joining[0]
 		return n.Role != roster.Certifier || lists(o.Roster, n) && s.CaughtUp[n.Name]

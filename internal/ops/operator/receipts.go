@@ -58,6 +58,11 @@ func (c *Change) SplitsOff() uint16 {
 	return c.Joining[0].Shard
 }
 
+// leavesToSeats reports whether the change asks that a replica be succeeded, and names no successor.
+func (c *Change) leavesToSeats() bool {
+	return len(c.Joining) == 0 && c.Leaving != nil && c.Leaving.Role == roster.Aggregator
+}
+
 // leavers lists the nodes that lose their names.
 func (c *Change) leavers() []roster.Node {
 	nodes := slices.Concat(c.Lost, c.Replaced, c.Dropped)

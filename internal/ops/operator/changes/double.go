@@ -34,7 +34,7 @@ func SplitTo(ctx context.Context, o *operator.Operator, count, replicas int, hos
 		if asked := shardsIn(d.Roster, s); asked.Count+len(asked.Queued) == count {
 			return errDone
 		}
-		hosts, err := hostsOrSpares(ctx, o, hosts)
+		hosts, err := hostsOrSpares(ctx, o, hosts, nil)
 		if err != nil {
 			return err
 		}

@@ -52,6 +52,9 @@ func Drain(ctx context.Context, o *operator.Operator, name string, hosts []setup
 	var leaving []roster.Node
 	change, err := o.Begin(ctx, fmt.Sprintf("drain %s to %v", strings.ToLower(name), hosts), func(d *operator.Draft, s *operator.Survey) error {
 		leaving = homesOf(d.Roster, name).such(d.Roster.Aggregators())
+		if o.Unreported() != nil && len(leaving) == 0 {
+			return errDone
+		}
 		return planDrain(d, s, name, hosts)
 	})
 	if err == nil && leaving == nil {

@@ -17,12 +17,16 @@ import (
 // A move, a growth and a drain each sign what is to be. If the operator names the machines, the same roster lists the
 // learners, and otherwise the seats choose among the spares. Either way the seats take every later step by themselves.
 
-// hostsOrSpares returns the hosts that were given, or on many machines the spares.
-func hostsOrSpares(ctx context.Context, o *operator.Operator, hosts []setup.Host) ([]setup.Host, error) {
+// hostsOrSpares returns the hosts that were given, or on many machines the spares, but for any that are lost.
+func hostsOrSpares(ctx context.Context, o *operator.Operator, hosts []setup.Host, lost func(roster.Machine) bool) ([]setup.Host, error) {
 	if hosts != nil || !o.Spread() {
 		return hosts, nil
 	}
-	if hosts = o.Spares(ctx); hosts == nil {
+	hosts = slices.DeleteFunc(o.Spares(ctx), func(h setup.Host) bool {
+		m, _ := operator.JoinedAs(o.Roster, h.Name)
+		return lost != nil && lost(m)
+	})
+	if len(hosts) == 0 {
 		return nil, errors.New("no machine that has joined answers and has room: add one, or say where with --hosts")
 	}
 	return hosts, nil
@@ -57,9 +61,11 @@ func newProgress(o *operator.Operator) progress {
 func (p progress) awaited(s *operator.Survey, shard uint16, index int) string {
 	r := p.Roster
 	name := roster.AggregatorName(shard, index)
-	holder, _ := r.Node(name)
+	holder, held := r.Node(name)
 	learner, learning := r.Learner(shard, index)
 	switch planned := r.Planned(shard, index); {
+	case !planned && !held: // it has been called off
+		return ""
 	case planned && !learning:
 		return "a spare to be chosen for " + name + " (`keelstone status` says what stands in the way)"
 	case planned && !s.Current[learner.Name]:

@@ -30,6 +30,12 @@ func (l Loss) request(hosts []setup.Host) string {
 	return request
 }
 
+// covers reports whether a machine is said to be lost. Its service may answer all the same.
+func (l Loss) covers(m roster.Machine) bool {
+	isIt := func(name string) bool { return strings.EqualFold(name, m.Name) || strings.EqualFold(name, m.Host) }
+	return slices.ContainsFunc(l.Machines, isIt) || slices.ContainsFunc(l.Sites, func(site string) bool { return strings.EqualFold(site, m.Site) })
+}
+
 // find lists the lost servers. Every name must match one, since a typo would leave part of a site unreplaced.
 func (l Loss) find(r *roster.Roster) ([]roster.Node, error) {
 	lost := map[string]bool{}
@@ -70,7 +76,7 @@ func ReplaceLost(ctx context.Context, o *operator.Operator, loss Loss, hosts []s
 		if err != nil {
 			return err
 		}
-		hosts, err := hostsOrSpares(ctx, o, hosts)
+		hosts, err := hostsOrSpares(ctx, o, hosts, loss.covers)
 		if err != nil {
 			return err
 		}

@@ -31,11 +31,15 @@ func Move(ctx context.Context, o *operator.Operator, name string, host setup.Hos
 		if err != nil {
 			return err
 		}
+		departure, departs := d.Roster.DepartureOf(name)
+		if earlier := o.Unreported(); earlier != nil && (departs || old.Succeeds(*earlier.Leaving)) {
+			o.Say("an earlier run of this command was interrupted, so this one only waits for that move: if you meant another, run it once more")
+			return errDone
+		}
 		if err := checkMove(d.Roster, s, old, atOnce); err != nil {
 			return err
 		}
 		anySpare := host.Name == "" && (o.Spread() || old.On != "")
-		departure, departs := d.Roster.DepartureOf(name)
 		switch direct := atOnce || s.Unborn(old.Shard); { // before its split ends, a shard holds nothing of its own
 		case direct && (anySpare || atOnce && d.HasJoined(host)):
 			return errors.New("a replica that takes its name at once needs a folder: name a machine that has not joined with --host")

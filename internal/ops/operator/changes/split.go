@@ -43,7 +43,7 @@ func Split(ctx context.Context, o *operator.Operator, parent uint16, first uint8
 				return err
 			}
 		}
-		hosts, err := hostsOrSpares(ctx, o, hosts)
+		hosts, err := hostsOrSpares(ctx, o, hosts, nil)
 		if err != nil {
 			return err
 		}
