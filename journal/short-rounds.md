@@ -47,6 +47,10 @@ In the simulated load, seeds 1 and 2.
 | One shard of two has syncs of 500 ms: share of all spends that are not certified | 33, 36% | None |
 | Syncs of 200 ms, in rounds of 100 ms | 40, 43% | None. It was 0.4% until followers stopped taking over |
 
+On real processes, one run each on 32 cores of a busy host: at 90,000 a second the p99 was 410 and 428 ms, where the aim is 400, for 163 µs a spend against 158 with rounds of a second. While one shard of four died, the others' p99 was 696 ms. With syncs of 200 ms in rounds of 100 ms, none of 800 spends was refused, where about 640 had been.
+
+**The fault harness found one more.** Its 139 scenarios at `--round 250ms` left 11 accepted spends of a destroyed shard *unproven*. Their clients had opened a second try. That gateway took 2.7 s to give up on the leader and ask the seats, by when the deadline had passed, so it took the spend for a new one and held it. It now asks after two rounds without a leader, and goes by whether the request came before the deadline. Six more plays of the scenarios that lose shards were clean. The whole deck was not played again.
+
 ## What is still worse than at one second
 
 These are the scenarios' own faults, played at 250 ms.

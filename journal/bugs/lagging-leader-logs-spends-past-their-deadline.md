@@ -12,6 +12,6 @@
 
 **Cost.** A leader that is seven to nine sealed rounds behind refuses spends that might have been in time.
 
-**Still open.** About 80% of that load is refused, as it was before the fix. `short-rounds-and-slow-syncs-refuse-spends` asks that none is refused or expires, and is expected to fail.
+**The refusals** of about 80% of that load were [mended later](../short-rounds.md). The load scenario `shorter-rounds-slow-syncs` asks that none is refused or expires.
 
 **Wrong guess.** I took the dues to be arriving too late. Most of these deadlines had passed before the entry was logged.

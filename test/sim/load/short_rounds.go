@@ -12,6 +12,7 @@ var shortRoundScenarios = []Scenario{
 	{Name: "short-rounds-frozen-shard", layout: Layout{Shards: 4, Round: shortRound}, play: loseShard(3, func(m *machine) { m.freeze(true) })},
 	{Name: "short-rounds-dead-majority", layout: Layout{Shards: 4, Round: shortRound}, play: loseShard(2, (*machine).kill)},
 	{Name: "short-rounds-slow-syncs", layout: Layout{Shards: 2, Round: shortRound}, play: syncsTake(500*ms, 3000)},
+	{Name: "short-rounds-slow-seat-disks", layout: Layout{Shards: 2, Round: shortRound, Archive: true}, play: slowSeatDisks(3000)},
 	{Name: "shorter-rounds-slow-syncs", layout: Layout{Shards: 2, Round: 100 * ms}, play: syncsTake(200*ms, 3000)},
 }
 
