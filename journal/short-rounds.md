@@ -24,7 +24,7 @@ Reading every use of a round's length finds the limits that *multiply* it. It mi
 | An invoice | 60 rounds | 12 s to read it and pay | A minute |
 | Seats' spare rounds; gateways' hashes | 4,096 rounds; 97 days of seconds | 17 minutes; 24 days | An hour; 97 days |
 
-Left as they are: the ring of subtree roots, whose size is part of the stored format and which only speeds up audits, and the two rounds by which a disk may trail its node at a switch of programs, which guards against old disks. The hold's allowance gives back a third of a second a round at any length. A twelfth would spare the other shards, and expire the slow one's spends.
+Left as they are: a claim's 60 rounds, since older wallets search just those to find their own claim again, the ring of subtree roots, whose size is part of the stored format and which only speeds up audits, and the two rounds by which a disk may trail its node at a switch of programs, which guards against old disks. The hold's allowance gives back a third of a second a round at any length. A twelfth would spare the other shards, and expire the slow one's spends.
 
 ## A dead shard
 

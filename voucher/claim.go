@@ -43,12 +43,16 @@ func (w *Wallet) Claim(ctx context.Context, link *Link) error {
 	return unsettled(errors.New("the claim was not certified in time"))
 }
 
+// claimRounds is how far ahead a claim's last round is, at any length of round. Every
+// release's wallet looks just that far to find a claim again, and no person has to read one.
+const claimRounds = 60
+
 func (w *Wallet) tryClaim(ctx context.Context, h *history, owner keys) error {
 	latest, err := w.latest(ctx)
 	if err != nil {
 		return unsettled(err)
 	}
-	p, err := w.claimOf(h, owner, latest.Round+w.invoiceRounds())
+	p, err := w.claimOf(h, owner, latest.Round+claimRounds)
 	if err == nil {
 		err = w.enter(ctx, p)
 	}
@@ -74,7 +78,7 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 	chipless := w.keys // the claim may be older than the chip
 	chipless.chip = nil
 	for _, claimant := range []keys{w.keys, chipless} {
-		p, err := claimant.claimIn(h, owner, spent, w.invoiceRounds())
+		p, err := claimant.claimIn(h, owner, spent)
 		if err == nil && p == nil {
 			continue
 		}
@@ -90,12 +94,12 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 }
 
 // claimIn returns the claim that a spent link is bound to, or nil if these keys did not make it.
-func (k keys) claimIn(h *history, owner keys, spent proof.Answer, invoiceRounds uint64) (*payment, error) {
+func (k keys) claimIn(h *history, owner keys, spent proof.Answer) (*payment, error) {
 	p, err := k.claimOf(h, owner, spent.Round)
 	if err != nil {
 		return nil, err
 	}
-	for d := *p.deal; d.last < spent.Round+invoiceRounds; d.last++ {
+	for d := *p.deal; d.last < spent.Round+claimRounds; d.last++ {
 		if d.payload() == spent.Payload {
 			return k.claimOf(h, owner, d.last)
 		}

@@ -10,7 +10,7 @@ import { type History, newHistory } from "./history.js";
 import { Inquiry } from "./inquiry.js";
 import { Keys } from "./keys.js";
 import { message, readNonce, readSignature, readValue } from "./parse.js";
-import { type Bill, invoiceRounds, type Payment, plan } from "./payment.js";
+import { type Bill, type Payment, plan } from "./payment.js";
 import { catchUp } from "./replay.js";
 import { drive, enter } from "./settle.js";
 import { checkLapse, hashFor, MAX_SIZE, NONCE_BYTES, type Value } from "./terms.js";
@@ -76,6 +76,9 @@ function claimsOf(keys: Keys, { voucher, owner }: Opened) {
   };
 }
 
+/** How far ahead a claim's last round is, at any length of round. Every release's wallet looks just that far to find a claim again. */
+const CLAIM_ROUNDS = 60;
+
 export async function claim(core: Core, text: string, options: CallOptions): Promise<void> {
   const link = open(core.client.network.id, text);
   const [claimUntil, { id, value }] = [claimsOf(core.keys, link), link.voucher];
@@ -83,7 +86,7 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   try {
     checkLapse(value);
     const round = await latest(core, options).catch(unsettled);
-    const p = await claimUntil(round.header.round + invoiceRounds(core.client.network)).sign();
+    const p = await claimUntil(round.header.round + CLAIM_ROUNDS).sign();
     await enter(core, p, options).catch(unsettled);
     return await drive(core, p, p.spends, options);
   } catch (error) {
@@ -96,7 +99,7 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   if (!spent) throw failure;
   demand(spent.payload !== hashFor("takenback"), "claimed", "the link was taken back");
   const own = [claimUntil, claimsOf(core.keys.chipless(), link)] // the claim may be older than the chip
-    .flatMap((until) => Array.from({ length: invoiceRounds(core.client.network) }, (_, i) => until(spent.round + i)))
+    .flatMap((until) => Array.from({ length: CLAIM_ROUNDS }, (_, i) => until(spent.round + i)))
     .find(({ payload }) => payload === spent.payload);
   demand(own, "claimed", "another wallet was first");
   await catchUp(core, inquiry, await own.sign(), options).catch(unsettled);
