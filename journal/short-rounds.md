@@ -9,7 +9,7 @@ Reading every use of a round's length finds the limits that *multiply* it. It mi
 | Limit | Was | At 250 ms that meant | Now |
 |---|---|---|---|
 | A silent shard holds the rounds | 5 s | Twice the deadline, so the others paused for 3 s | Seven rounds, and 1.75 s at least, if most of its replicas are silent too |
-| A replica may lag and still serve | 2 rounds | One slow sync made it refuse all spends | 2 s, and 8 rounds at most |
+| A replica may lag and still serve | 2 rounds | Half a second behind, it was unready | 2 s, and 8 rounds at most |
 | A deadline counts from | The applied round | Two slow syncs had used up four rounds of it | The newest verified round, which no longer waits for the disk |
 | Admission's waits | 2 rounds; 0.75 in a flood | A stall of half a second refused spends | Seconds |
 | Admission stops at | 7 rounds used | 1.75 s, though the hold keeps such spends alive | As if rounds took 500 ms, unless marks take over 1.5 s |
@@ -62,4 +62,5 @@ These are the scenarios' own faults, played at 250 ms.
 ## Wrong guesses
 
 - *The gateway's admission counts rounds.* It already took a second as the least.
+- *The allowed lag is why slow syncs got spends refused.* With a lag of one round planted, three seeds refused none.
 - *Verify rounds in one job and store them in another.* That would have made `HeardOf` run ahead of the disk at all times on a slow one, and a replica is caught up only when it has applied that round. So the early verification is separate, and only deadlines use it.
