@@ -201,6 +201,7 @@ func TestARotationKeepsWhatTheSeatsRepairedAndNotWhatAThiefDid(t *testing.T) {
 		u.awaitReady("aggregator-0-1")
 		repaired := u.replica("aggregator-0-1")
 
+		u.run(0, "roster publish --dir net") // so the folder has the thief's rosters before it rotates
 		u.run(0, "operator rotate --dir net")
 		r := u.inForce()
 		if got := fmt.Sprint(r.Lists(repaired.Name, repaired.Key), len(r.ServingGateways()), r.RepairAfter(), len(r.Machines)); got != "true 2 5s 2" {
