@@ -98,8 +98,10 @@ func (r *Registry) follows(n *Note) bool {
 }
 
 // forgot reports whether this seat may have helped to mark an entry past its record's Noted, before it lost its data.
-func (r *Registry) forgot(shard uint16) bool {
-	return byTip(Vouched(r.hearsay.briefed[shard], byTip), r.record(shard).Noted) > 0
+func (r *Registry) forgot(shard uint16) bool { return r.forgotPast(shard, r.record(shard).Noted) }
+
+func (r *Registry) forgotPast(shard uint16, noted Tip) bool {
+	return byTip(Vouched(r.hearsay.briefed[shard], byTip), noted) > 0
 }
 
 // takeBriefing takes what a peer has noted of a shard, while this seat is in doubt.
@@ -109,11 +111,19 @@ func (r *Registry) takeBriefing(seat int, theirs Record) {
 	r.hearsay.briefed[theirs.Claim.Shard] = briefed
 }
 
-// recall has a seat that forgot count its stored mark as its own, once that is high enough. Three peers
-// have shown that very mark, so it is no rival of a marked one.
-func (r *Registry) recall(shard uint16) {
-	if rec := r.record(shard); r.forgot(shard) && byTip(rec.Mark.Tip(), Vouched(r.hearsay.briefed[shard], byTip)) >= 0 {
-		rec.Noted = rec.Mark.Tip()
+// recall has a seat that forgot take a mark for its own, if that is high enough and three peers have noted it
+// themselves. It is then no rival of a marked one. A mark that they have only heard of may be.
+func (r *Registry) recall(seat int, theirs Record) {
+	shard, tip := theirs.Claim.Shard, theirs.Noted
+	if _, briefed := r.hearsay.briefed[shard]; !briefed {
+		return
+	}
+	noted := r.hearsay.noted[shard]
+	noted[seat] = tip
+	r.hearsay.noted[shard] = noted
+	rec, shared := r.record(shard), count(noted[:], func(t Tip) bool { return t == tip }) >= vouchers
+	if shared && r.forgot(shard) && !r.forgotPast(shard, tip) && byTip(tip, rec.Mark.Tip()) <= 0 {
+		rec.Noted = tip
 		r.put(rec)
 	}
 }

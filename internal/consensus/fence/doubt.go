@@ -202,6 +202,7 @@ func (r *Registry) Recovered() bool {
 			needed = needed.raisedTo(r.doubt.noted[shard])
 		}
 		_, contested := r.rival(stored)
-		return r.LacksPeers() || needed != stored || contested
+		forgot := r.forgotPast(shard, stored.Noted) && !r.doubts(shard) && !r.ended(stored.Claim)
+		return r.LacksPeers() || needed != stored || contested || forgot
 	})
 }

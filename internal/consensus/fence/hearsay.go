@@ -21,6 +21,7 @@ import (
 // if a new roster takes some of that back. Five honest peers soon elect a leader with a present key.
 type hearsay struct {
 	reports map[uint16][roster.Seats]Record // by shard
+	noted   map[uint16][roster.Seats]Tip    // each peer's own mark, as it last said
 
 	// believed is the highest of each shard's reports that present keys signed,
 	// as judged by the roster of that version.
@@ -36,7 +37,7 @@ type hearsay struct {
 
 func newHearsay(rosterVersion uint64) hearsay {
 	return hearsay{
-		reports: map[uint16][roster.Seats]Record{}, believed: map[uint16]Record{}, rosterVersion: rosterVersion,
+		reports: map[uint16][roster.Seats]Record{}, noted: map[uint16][roster.Seats]Tip{}, believed: map[uint16]Record{}, rosterVersion: rosterVersion,
 		relied: map[uint16]Record{}, claims: map[uint16][roster.Seats]Claim{}, briefed: map[uint16][roster.Seats]Tip{}, onLapse: func() {},
 	}
 }
@@ -61,7 +62,7 @@ func (r *Registry) Merge(seat int, peer Export) (held bool) {
 			r.hearsay.claims[shard], r.hearsay.relied[shard] = claims, r.hearsay.relied[shard].raisedTo(theirs)
 			r.takeBriefing(seat, theirs)
 		}
-		r.recall(theirs.Claim.Shard)
+		r.recall(seat, theirs)
 	}
 	r.flush()
 	return held

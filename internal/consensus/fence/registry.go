@@ -226,8 +226,8 @@ func (r *Registry) note(n *Note, verified bool) any {
 	r.noteDues(n)
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
 	noted := Record{Claim: n.Claim, Mark: n.Mark, Noted: n.Mark.Tip()}.raisedTo(r.record(n.Claim.Shard))
-	if overtaken {
-		noted.Noted = rec.Noted
+	if overtaken { // it may be a rival of the same length
+		noted.Mark, noted.Noted = r.record(n.Claim.Shard).Mark, rec.Noted
 	}
 	r.put(noted)
 	delete(r.hearsay.briefed, n.Claim.Shard)
