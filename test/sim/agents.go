@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -94,7 +95,7 @@ func (r *run) stopAgent(m *machine, d time.Duration) {
 	})
 }
 
-// watchedAgent tells a life in which generation the signatures that it is handling were asked for.
+// watchedAgent tells a life in which generation the signatures that it is handling were asked for, and what it had noted by then.
 type watchedAgent struct {
 	loop.Signer
 	life *life
@@ -108,14 +109,16 @@ func (l *life) watchAgent(env *loop.Env) {
 }
 
 func (a watchedAgent) Sign(asker string, done func([]proof.Signature), statements ...[]byte) {
-	asked := a.env.Entry().Generation()
+	asked, noted := a.env.Entry().Generation(), map[uint16]proof.Position{}
+	maps.Copy(noted, a.life.m.conduct.marks)
 	a.Signer.Sign(asker, func(signatures []proof.Signature) {
-		outer := a.life.outlived
+		outer, notedOuter := a.life.outlived, a.life.notedBefore
+		a.life.notedBefore = noted
 		if a.life.outlived = signatures != nil && asked != a.env.Entry().Generation(); a.life.outlived {
 			a.life.m.run.saw("signatures-that-outlive-their-generation")
 		}
 		done(signatures)
-		a.life.outlived = outer
+		a.life.outlived, a.life.notedBefore = outer, notedOuter
 	}, statements...)
 }
 

@@ -40,10 +40,14 @@ func (r *run) checkConduct(m *machine, to string, message any) {
 		leader, _ := r.Roster.Node(to)
 		c.noted(leader.Shard, message)
 	case *fence.Granted:
-		// While an agent signs a grant, the seat may note marks of that term or a later one, but of no earlier one.
-		shard := message.Claim.Shard
-		if notedSince := m.Agent != nil && c.marks[shard].Term >= message.Claim.Term; !notedSince && message.Mark.Position().Compare(c.marks[shard]) < 0 {
-			r.failf("mark-forgotten", "%s shows mark %v of shard %d after noting %v", m, message.Mark.Position(), shard, c.marks[shard])
+		// A grant shows every mark that was noted before it went to be signed. While an agent
+		// signs it, the seat may note more of that term or a later one, but none of an earlier one.
+		shard, noted := message.Claim.Shard, c.marks[message.Claim.Shard]
+		if m.life.notedBefore != nil && noted.Term >= message.Claim.Term {
+			noted = m.life.notedBefore[shard]
+		}
+		if message.Mark.Position().Compare(noted) < 0 {
+			r.failf("mark-forgotten", "%s shows mark %v of shard %d after noting %v", m, message.Mark.Position(), shard, noted)
 		}
 	}
 }

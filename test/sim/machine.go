@@ -24,6 +24,7 @@ import (
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
 )
 
 // superviseEvery is how often stopped nodes are restarted and health is noted.
@@ -85,7 +86,8 @@ type life struct {
 	outlived  bool // see watchedAgent
 	badSync   bool // one has failed
 
-	firstMark firstMark
+	notedBefore map[uint16]proof.Position // see watchedAgent
+	firstMark   firstMark
 }
 
 func (r *run) addMachine(id roster.Node) *machine {
