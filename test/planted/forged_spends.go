@@ -10,7 +10,7 @@ func init() {
 		plant("cosigner-checks-no-signature", "internal/shard/cosign/losers.go", `e.Checked(s.env.Network.ID, raw.Data)`, `e`).in(sim.ForgedSpends),
 		plant("missed-root-raises-no-doubt", "internal/shard/ledger/apply.go", `if l.CheckUpTo(span.Index) {`, `if false {`).in(sim.ForgedSpends),
 		plant("forged-spend-is-pending", "internal/shard/admit/admitter.go", `if !e.Forged(i) {`, `if true {`).by("internal/shard", forgedLose),
-		plant("forged-spend-is-archived", "internal/shard/archiver/replay.go", `if check {`, `if false {`).by("internal/shard", forgedLose),
+		plant("forged-spend-is-archived", "internal/shard/ledger/forged.go", `e.Term == trusted {`, `true {`).by("internal/shard", forgedLose),
 		plant("digest-leaves-out-the-signatures", "internal/consensus/attest/attest.go", `return sha256.Sum256(spends)`, `return sha256.Sum256(spends[:min(len(spends), 64)])`).
 			by("internal/shard", "TestNoRoundTakesASpendWhoseSignatureOnlyTheSeatsHave"),
 	)

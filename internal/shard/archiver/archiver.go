@@ -179,6 +179,7 @@ type view struct {
 	justRead            *atomic.Pointer[archive.Stored]
 	now                 time.Duration
 	leading, sequencing bool
+	ownTerm             uint64      // that this process leads, or zero
 	rank                int         // its place among the candidates for sequencer, from 1, or 0 if it is none
 	failing             bool        // its writing is
 	round               chain.Round // applied, and of a shard that is born
@@ -353,7 +354,7 @@ func (a *Archiver) start(s *session, l *lane) {
 	}
 	v := view{
 		Config: a.cfg, env: a.env, formers: a.formers, counts: &s.counts, keptFrom: &s.keptFrom, justRead: &s.justRead, now: a.env.Elapsed(), leading: a.leading,
-		sequencing: a.sequencing, rank: a.rank, failing: s.runs.rest > 0 || s.rounds.rest > 0, roundAt: a.newestAt,
+		sequencing: a.sequencing, ownTerm: a.cfg.Log.Claim().Term, rank: a.rank, failing: s.runs.rest > 0 || s.rounds.rest > 0, roundAt: a.newestAt,
 		round: a.newest, store: a.ledger.Store(), needsBase: s.needsBase(), cost: new(cost),
 		leaves: written{s.runs.birth, s.runs.last, s.runs.round}, rounds: written{0, s.rounds.last, s.rounds.round},
 	}

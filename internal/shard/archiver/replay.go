@@ -37,14 +37,16 @@ func (v view) added(parent, round chain.Round) ([]candidate, error) {
 	if err != nil {
 		return nil, err
 	}
-	candidates, err := v.candidates(span, v.span(round).Index, number, false)
-	if err != nil || count == len(candidates) { // every spend won, so the seats have checked them all
+	// If every spend of its own won, the seats have checked them all. A cut names only a position,
+	// so what another leader sent may have other signatures than the seats and the cosigner saw.
+	candidates, forged, err := v.candidates(span, v.span(round).Index, number, v.ownTerm)
+	if err != nil || !forged && count == len(candidates) {
 		return candidates, err
 	}
-	if candidates, err = v.candidates(span, v.span(round).Index, number, true); err != nil {
+	if candidates, forged, err = v.candidates(span, v.span(round).Index, number, 0); err != nil {
 		return nil, err
 	}
-	if candidates = slices.CompactFunc(candidates, func(a, b candidate) bool { return a.id == b.id }); count == len(candidates) {
+	if candidates = slices.CompactFunc(candidates, func(a, b candidate) bool { return a.id == b.id }); !forged && count == len(candidates) {
 		return candidates, nil
 	}
 	taken := make(map[proof.Hash]bool, count)
@@ -57,25 +59,22 @@ func (v view) added(parent, round chain.Round) ([]candidate, error) {
 }
 
 // candidates returns the spends that the log offers a round, from span's position up to an index,
-// by ID and then in the log's order. With check, it leaves out any that is forged.
-func (v view) candidates(span ledger.Span, upTo, round uint64, check bool) ([]candidate, error) {
-	var logged []candidate
+// by ID and then in the log's order. It leaves out any that is forged, except in a trusted term, and reports whether it did.
+func (v view) candidates(span ledger.Span, upTo, round, trusted uint64) (logged []candidate, forged bool, _ error) {
 	var ids []proof.Hash
 	for after := span.Index; after < upTo; {
 		entries, err := v.Log.Read(after, upTo)
 		switch {
 		case errors.Is(err, shardlog.ErrCompacted):
-			return nil, errBeyondReach
+			return nil, false, errBeyondReach
 		case err != nil:
-			return nil, err
+			return nil, false, err
 		case len(entries) == 0:
-			return nil, fmt.Errorf("entry %d of the log cannot be read yet", after+1)
+			return nil, false, fmt.Errorf("entry %d of the log cannot be read yet", after+1)
 		}
-		for _, e := range entries {
-			offered := ledger.Offered(e.Data, round)
-			if check {
-				offered = ledger.Signed(v.env.Network.ID, offered)
-			}
+		signed, all := ledger.Signed(v.env.Network.ID, entries, round, trusted)
+		forged = forged || !all
+		for _, offered := range signed {
 			count, _ := offered.Count()
 			ids = slices.Grow(ids[:0], count)[:count]
 			hashbatch.StateIDs(offered, ids)
@@ -87,7 +86,7 @@ func (v view) candidates(span ledger.Span, upTo, round uint64, check bool) ([]ca
 		}
 		after += uint64(len(entries))
 	}
-	return sortByID(logged), nil
+	return sortByID(logged), forged, nil
 }
 
 // sortByID is a stable sort. It moves small keys, and each candidate only once.

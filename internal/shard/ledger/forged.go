@@ -1,8 +1,13 @@
 package ledger
 
 import (
+	"runtime"
 	"slices"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
@@ -15,10 +20,10 @@ import (
 //   - by a new leader, before it takes any spend or offers any slice;
 //   - by a follower that is asked to cosign fewer leaves than there are spends;
 //   - by a replica that misses a round's root, or has none to compare with;
-//   - by an archiver, if a round took fewer leaves than there are spends.
+//   - by an archiver, if another leader logged it, or a round took fewer leaves than there are spends.
 //
-// A round that takes every spend needs no check. Seats and cosigner sign a digest of the spends' bytes, so five
-// seats have checked the very signatures that the log holds. The journal's entry is checking-on-doubt.md.
+// A round that takes every spend needs no other check. Seats and cosigner sign a digest of the spends' bytes, so five
+// seats have checked the very signatures in the cosigner's log. The journal's entry is checking-on-doubt.md.
 
 const (
 	// vettedSpends is the most in an entry that a follower checks before it stores it. A shard with entries
@@ -48,8 +53,30 @@ func forgedIn(network proof.Hash, spends spendbatch.Batch) []bool {
 	return nil
 }
 
-// Signed returns those spends of a stored entry that their owners signed. It is slow.
-func Signed(network proof.Hash, spends spendbatch.Batch) (signed spendbatch.Batch) {
+// Signed returns the spends that each stored entry offers a round, less any that its owner did not sign, and reports
+// whether that is all of them. It does not check those of the trusted term, if that is not zero. It is slow.
+func Signed(network proof.Hash, entries []shardlog.Entry, round, trusted uint64) (signed []spendbatch.Batch, all bool) {
+	signed = make([]spendbatch.Batch, len(entries))
+	var forged atomic.Bool
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, e := range entries {
+		offered := Offered(e.Data, round)
+		if signed[i] = offered; e.Term == trusted {
+			continue
+		}
+		group.Go(func() error {
+			if signed[i] = signedOf(network, offered); len(signed[i]) < len(offered) {
+				forged.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // it has no errors
+	return signed, !forged.Load()
+}
+
+func signedOf(network proof.Hash, spends spendbatch.Batch) (signed spendbatch.Batch) {
 	forged := forgedIn(network, spends)
 	if forged == nil {
 		return spends

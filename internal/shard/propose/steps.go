@@ -131,7 +131,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int, end uint64) st
 	leafRoom, due := l.OverlayRoom(), p.Dues(l.End()).Of(round)
 	next.due = due > next.cut.Index
 	for _, e := range l.Between(next.cut.Index, min(max(end, next.cut.Index), parent.Index+wire.MaxSliceEntries-1)) {
-		if wire.LoggedIn(e.Deadline) >= round { // that round is certified, and no proof is sought in its witnesses
+		if min(wire.LoggedIn(e.Deadline), p.cfg.Rounds.Newest()) >= round { // that round is certified, and no proof is sought in its witnesses
 			break
 		}
 		if e.Deadline >= round {

@@ -6,11 +6,9 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
@@ -52,7 +50,12 @@ func (b *backupCopy) offered(c change) (*variant, error) {
 		if err != nil || len(entries) == 0 {
 			return nil, errors.Join(fmt.Errorf("entry %d of the log in %s cannot be read", after+1, b.file), err)
 		}
-		for _, signed := range signedIn(c.block.Header.Network, entries, c.Round) {
+		stored := make([]shardlog.Entry, len(entries))
+		for i, e := range entries {
+			stored[i] = shardlog.Entry{Position: e.Position, Data: e.Data}
+		}
+		batches, _ := ledger.Signed(c.block.Header.Network, stored, c.Round, 0)
+		for _, signed := range batches {
 			for _, spend := range signed.All() {
 				if id := spend.StateID(); ledger.Span(c.span).Has(id[0]) && !seen[id] {
 					seen[id], batch = true, append(batch, spend...)
@@ -62,21 +65,6 @@ func (b *backupCopy) offered(c change) (*variant, error) {
 		after += uint64(len(entries))
 	}
 	return newVariant(batch, c.Round), nil
-}
-
-// signedIn returns the spends that each entry offers a round, less any that a leader has forged.
-func signedIn(network proof.Hash, entries []wal.Entry, round uint64) []spendbatch.Batch {
-	signed := make([]spendbatch.Batch, len(entries))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, e := range entries {
-		group.Go(func() error {
-			signed[i] = ledger.Signed(network, ledger.Offered(e.Data, round))
-			return nil
-		})
-	}
-	_ = group.Wait() // it has no errors
-	return signed
 }
 
 // replay returns what the log offers the rounds after one, as far as it and the history go.
