@@ -1,11 +1,13 @@
 package shardlog
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -39,11 +41,20 @@ type learning struct {
 	markTerm uint64         // the highest in any seat's mark
 	rivals   uint8          // a bit for each seat whose last mark has a position of this log, and another link
 	trimmed  uint8          // a bit for each source in a row whose log starts too late
+
+	// overrules has, for each seat whose last mark the log lacked, the first term whose entries that mark casts no doubt on.
+	overrules [roster.Seats]uint64
 }
 
 func (s *learning) noteMark(seat int, mark proof.Position, held, reached bool) {
-	if s.rivals &^= 1 << seat; reached && !held {
-		s.rivals |= 1 << seat
+	s.rivals &^= 1 << seat
+	switch {
+	case held:
+		s.overrules[seat] = 0
+	case reached:
+		s.rivals, s.overrules[seat] = s.rivals|1<<seat, mark.Term+1
+	default:
+		s.overrules[seat] = mark.Term
 	}
 	s.markTerm = max(s.markTerm, mark.Term)
 	if held {
@@ -51,6 +62,12 @@ func (s *learning) noteMark(seat int, mark proof.Position, held, reached bool) {
 	} else {
 		s.wanted = mark
 	}
+}
+
+// keeps reports whether the learner must not replace an entry of its log. A replica may be let go because the learner has
+// told five seats that it holds their marks, so a source's word is not enough for that. It takes three seats' marks.
+func (s *learning) keeps(held proof.Position) bool {
+	return held.Index <= s.vouched && fence.Vouched(s.overrules, cmp.Compare) <= held.Term
 }
 
 // Begin starts a learner's copy of the log. The host calls it once it has a tree, and has called Restore.
@@ -197,6 +214,9 @@ func (l *Log) learn(e wal.Entry, last proof.Position) bool {
 	case e.Index <= l.Marked().Index || e.Term > max(s.markTerm, l.certifiedTerm) || e.Term > l.ceiling():
 		return false
 	case e.Index <= min(s.vouched, l.wal.Last().Index) && last.Compare(l.wal.Last()) < 0: // a stale log must not replace a mark
+		return false
+	}
+	if old, replaces := l.wal.At(e.Index); replaces && s.keeps(old) {
 		return false
 	}
 	if l.wal.Contains(e.Position) {
