@@ -4,7 +4,7 @@
 
 ## What can be promised
 
-*Accepted* is the leader's word to a gateway, and the gateway's to a client. A leader that is lying already can say it of anything, as a gateway can within the fault model. So the promise is about entries: **once five seats have noted an entry, one lying replica can neither replace it nor have a round pass over it.** A leader that goes bad loses nothing that it had accepted.
+*Accepted* is the leader's word to a gateway, and the gateway's to a client. A leader that is lying already can say it of anything, as a gateway can within the fault model. So the promise is about entries: **once five seats have noted an entry, one lying replica can neither replace it nor have a round pass over it.** It can still hold its shard up until that entry's spends expire. A [second reading](reviews/marks-and-signers.md) found two more ways to replace one, which are closed, and one that is open.
 
 A gateway could be made to check the word. A follower would hash each spend, keep a table of pending states to show that it comes first, and send a second answer. That costs a follower about what admission costs the leader, and buys nothing: the liar offers no slice until the deadline, the spend is proved expired, and a rival wins all the same.
 
@@ -31,7 +31,7 @@ The draft had only digests, signed notes and proofs. All five breaks were found 
 | Attack or accident | What went wrong | Now |
 |---|---|---|
 | Two seats that missed the entry note a longer rival. A third restarts | It takes the highest mark on one peer's word, so three grants name the rival | Grants name the seat's own mark |
-| The third seat is wiped instead | It has no mark of its own, and cannot tell the branches apart | Its grants name none until three peers show the same mark. It notes only what at most two peers' marks contradict |
+| The third seat is wiped instead | It has no mark of its own, and cannot tell the branches apart | Its grants name none until three peers have noted the same mark. It notes only what at most two peers' marks contradict |
 | The leader withholds the proof, and sends the only holder another link | The follower dropped its unmarked entries, to get them again | It bans that leader |
 | The leader forks *after* the entry, has three seats note each branch, and shows each follower the other's grants | Each dropped its tail, with the entry in it | A trace first |
 | The forged log is the longer | It cannot be elected, and votes for nobody | It gives way |
@@ -70,7 +70,7 @@ A mark that two seats noted, and [every log replaced](reviews/vouched-entries.md
 ## What remains
 
 - **A liar can hold up its shard,** for as long as it runs. If it leaves a longer rival at two seats, the shard also waits while a third seat is down. If a third restarts and hears of that rival before the next election, no log reaches five grants, and the shard needs `recover`. To close that, an intact seat would have to ignore its peers' marks, which are the guard against snapshots.
-- **A second liar.** A lying seat's grant can be one of the three, and a second replica can acknowledge anything.
+- **A second liar.** A lying seat's grant can be one of the three, as can a retired key's, and a second replica can acknowledge anything.
 - **The two stalls,** by reasoning, if a seat is wiped while a liar shows the replaced mark beside the two that noted it, and both liars then name it in their grants. The *vouched* bit stays for that case, and fails in it as before.
 - **A follower that was fed forged entries** takes them for marked if a round with the true ones is certified first, as a cut names only a position. It misses the round's root, and copies that round from a peer.
 

@@ -12,7 +12,7 @@ A forged spend is now a *loser*, like a second spend of one state: it stays in t
 | A new leader | Every larger entry that no round has passed, in up to 16 jobs, before it leads | A forgery must not spoil its slices, or come first for a state |
 | A cosigner | If it is asked to sign fewer leaves than there are spends | The leader may be leaving out true ones |
 | Any replica | If it misses a round's root, or the round is stored without roots | It then builds the round again, and needs no copy |
-| An archiver | If the round took fewer leaves than there are spends | It must archive the spend that won |
+| An archiver | If another leader logged the entry, or the round took fewer leaves than there are spends | It must archive the spend that won |
 | `recover` | All that it reads from a backup's log | The same |
 
 A liar that logs a large forged entry and stays is replaced after seven rounds, as any leader is whose spends wait. That was at once. Its successor has three rounds and the hold to get them certified.
@@ -23,7 +23,7 @@ Seats and the cosigner signed a digest of the new *leaves*. So a liar could log 
 
 The first plan lived with that. Replicas would have built a round both with and without its forgeries, and each new leader's archiver would have checked all that it inherited. The archive would still have had a hole.
 
-The digest now covers the signed spends' bytes. A round that takes every spend therefore shows that five seats have checked the very signatures in the log, and both extra rules went. It hashes 162 bytes a spend where it hashed 64, but in one call.
+The digest now covers the signed spends' bytes. A round that takes every spend therefore shows that five seats have checked the very signatures in the cosigner's log, and both extra rules went. The archiver's [came back](reviews/marks-and-signers.md), as the other follower may have been sent others. It hashes 162 bytes a spend where it hashed 64, but in one call.
 
 ## What it gains alone
 

@@ -53,6 +53,6 @@ None was refused. The rest above 30 ms is the confirmation that is under way whe
 
 ## What went wrong
 
-- The simulation took a grant that left after a later note for a forgotten mark. Dropping such grants looked stricter, but a leader that needs new grants while it marks would never get one. The check now asks for what safety needs: every mark of an earlier term.
+- The simulation took a grant that left after a later note for a forgotten mark. Dropping such grants looked stricter, but a leader that needs new grants while it marks would never get one. The check now asks for every mark that was noted before the grant went to be signed, and every mark of an earlier term.
 - One seed in the first 400 panicked. `Awaited` told its requests apart by a counter, which the chain's seat resets at each height, so a late answer passed for the next request's. It now goes by the request itself. The queue also ran other askers' callbacks inside `Sign`, and no longer does.
 - A first draft of the manual said that a break-in never costs a rotation. But licences and warrants name rounds and generations that anyone can foresee, so an intruder who can call the agent can have later ones signed, as they can votes.
