@@ -46,7 +46,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - A wiped seat rejoins in a new generation, so no quorum counts what it has forgotten: [generations](generations.md), and before that [forgotten-answers](forgotten-answers.md).
 - A chain of rosters, with generations, is modelled and not yet built: [certified-rosters](certified-rosters.md).
 - Marks name a running hash of the log: [marks-bind-the-entries](marks-bind-the-entries.md).
-- Seats sign their notes, and a leader cannot undo its own term: [a-leaders-own-term](a-leaders-own-term.md).
+- Seats sign their notes, and a leader cannot undo its own term: [a-leaders-own-term](a-leaders-own-term.md), [marks-and-signers](reviews/marks-and-signers.md).
 - Followers check signatures only on doubt: [checking-on-doubt](checking-on-doubt.md).
 - Starting on a quorum is off by default: [starting-on-a-quorum](starting-on-a-quorum.md).
 - A client that holds a later round stops the network: [witnessed-rounds](witnessed-rounds.md), [clients-as-witnesses](clients-as-witnesses.md), [linking-in-the-answer](linking-in-the-answer.md), [waiting-for-the-saved-round](waiting-for-the-saved-round.md).
