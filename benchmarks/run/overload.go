@@ -203,7 +203,7 @@ func (s *stage) watchServers(ctx context.Context, start time.Time) (lines []stri
 
 var shedLine = regexp.MustCompile(`keelstone_aggregator_shed_total\{\w+="(\w+)"\} (\S+)`)
 
-// shed lists how many requests the shards have refused for overload, by what was behind.
+// shed lists how many requests the shards have refused for overload, by what was behind, and how many reserves they have called.
 func (n *network) shed() (list []string) {
 	totals := map[string]float64{}
 	for _, name := range n.nodes("aggregator") {
@@ -213,6 +213,9 @@ func (n *network) shed() (list []string) {
 				totals[match[1]] += count
 			}
 		}
+	}
+	for _, name := range n.nodes("aggregator") {
+		totals["reserves called"] += n.metric(name, "keelstone_aggregator_reserve_calls_total")
 	}
 	for _, cause := range slices.Sorted(maps.Keys(totals)) {
 		list = append(list, fmt.Sprintf("%s %.0f", cause, totals[cause]))

@@ -198,7 +198,8 @@ func surge(times, percent float64) func(context.Context, *stage) error {
 		fmt.Printf("  without the spends that were refused first, the worst %d s had %.1f%% of C\n", stretch, 100*atOnce/s.capacity)
 		s.atLeast(fmt.Sprintf("%% of C certified in the worst %d s", stretch), 100*least/s.capacity, percent)
 		surged := t.report.Period(leadIn, leadIn+length)
-		s.atMost("% unknown", 100*float64(t.Unknown)/float64(surged.Offered), mostUnknown)
+		// A rival's wallet has the first spend of its state on record, so no refusal can be vouched for.
+		s.atMost("% unknown, without rivals,", 100*float64(t.Unknown-t.Rivals.Unknown)/float64(surged.Offered), mostUnknown)
 		early, peak := t.gatewayMiB(leadIn+length/2), t.gatewayMiB(math.MaxInt)
 		s.atMost(fmt.Sprintf("the gateway's peak of %.0f MiB, over that of the first half,", peak), peak/early, memoryGrowth)
 		if wait := surged.RefusalWait.P99; wait != nil && s.gatewayCores != "" && s.carrier.narrow == nil {
