@@ -60,6 +60,9 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 		why = intake.ParseOrder(r.Asked, &o)
 	}
 	o.Called = why == nil && !o.Lookup && from.MaySpend() && b.room.Enter(r.ID)
+	if o.Called {
+		r.To.Called()
+	}
 	if why != nil {
 		intake.CountRefusal(why, len(r.Asked.StateId) > 0)
 	} else {

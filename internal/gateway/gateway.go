@@ -192,6 +192,7 @@ func (g *Gateway) load(now clock.Instant) intake.Load {
 	load.Reading = max(load.Reading, g.server.ReadWait())
 	if server := g.datagrams.Load(); server != nil {
 		waited, proofs := server.Unsent()
+		load.SocketBehind = server.FellBehind()
 		load.Answering, load.Unsent = max(load.Answering, waited), load.Unsent+proofs
 	}
 	return load

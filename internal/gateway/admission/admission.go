@@ -50,6 +50,8 @@ type Signs struct {
 	ShardsRefuse, Flooded bool
 	// Stuck is whether no spend has just been accepted promptly, as when the shards' replies wait in a full link.
 	Stuck bool
+	// SocketBehind is whether datagrams have been coming faster than they are read.
+	SocketBehind bool
 	// Backlog is whether a shard says that it is catching up after an outage.
 	Backlog bool
 	// Finished counts the final answers, other than refusals, that were sent since the last signs.
@@ -145,7 +147,7 @@ func New(config Config) *Controller {
 	config.Round, config.Capacity = max(config.Round, time.Second), cmp.Or(config.Capacity, math.Inf(1))
 	c := &Controller{config: config, served: aftermathSigns, calm: aftermathSigns, capacity: capacity{cores: 1}, link: newLink()}
 	c.waste, c.lookups = newLeftover(wasteBurst), newLeftover(config.Round/4)
-	c.rate.rate, c.line = c.limit(headroom), line{Room: Room{minRate, minRate}, idle: surgeSigns}
+	c.rate.rate, c.line = c.limit(headroom), line{Room: Room{minRate, minRate}, idle: aftermathSigns}
 	return c
 }
 
@@ -201,7 +203,9 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 		s.Shards *= lineCaution
 	}
 	c.window.observe(now, c.config.Round, min(c.calm, c.line.idle), c.capacity.queued(), &c.usual, s)
-	c.line.observe(c.limit(1), c.capacity.lately(interval), c.window.free(), c.link.observe(now, interval, s.Finished, s.Line > time.Second), interval)
+	c.link.observe(now, interval, s.Finished)
+	pressed := s.SocketBehind || c.newcomersFullness(now) > 0.5 || c.link.queuedFor >= samples/2
+	c.line.observe(min(c.limit(1), c.link.called.rate), c.capacity.lately(interval), c.window.free(), pressed, interval)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)
 	spendsShort := c.fullness(now) > 1 || c.window.size > 0 && c.window.late
 	// Those whom a surge has turned away go on polling, and would keep spends' proofs late for as long.
@@ -237,7 +241,22 @@ func (c *Controller) fullness(now time.Duration) float64 {
 	if !c.usual.doubled() {
 		reading -= c.config.Round / 2
 	}
-	return max(float64(c.rate.lead(now))/float64(burst), c.window.fullness(now, &c.usual), unreadFullness(reading))
+	return max(float64(c.rate.lead(now))/float64(burst), c.windowFullness(now), unreadFullness(reading))
+}
+
+func (c *Controller) windowFullness(now time.Duration) float64 {
+	if c.line.idle < surgeSigns {
+		return c.window.fullness(now, &c.usual, othersRoom)
+	}
+	return c.window.fullness(now, &c.usual, 1)
+}
+
+// newcomersFullness is above a half while some are turned away.
+func (c *Controller) newcomersFullness(now time.Duration) float64 {
+	if c.usual.times() > 1 { // a crowd's handshakes fill the cores before any of its answers is due
+		return max(c.fullness(now), unreadFullness(c.reading))
+	}
+	return c.fullness(now)
 }
 
 func unreadFullness(wait time.Duration) float64 {
@@ -309,7 +328,7 @@ func (c *Controller) takeNew(r Request, wasteful bool) {
 func (c *Controller) refusedShare(now time.Duration, place fair.Place, r Request) float64 {
 	fullness := c.fullness(now)
 	if place.Light { // those who flood overshoot, and refusing a light caller would not slow them
-		fullness = max(float64(c.rate.lead(now))/float64(burst)-1, c.window.fullness(now, &c.usual)-1/windowSpan)
+		fullness = max(float64(c.rate.lead(now))/float64(burst)-1, c.windowFullness(now)-1/windowSpan)
 	}
 	own := max(unreadFullness(r.Unread-c.config.Round/2), r.Unsent.Seconds()/(maxUnsentRounds*c.config.Round.Seconds()))
 	return max(c.callers.byCount.Cut(place.Level, chance(max(fullness, c.memoryFullness()))), chance(own))
@@ -325,12 +344,8 @@ func chance(fullness float64) float64 {
 // Greets judges a newcomer's hello. Those are refused sooner than requests, and
 // for far less, so that few requests are refused whose key exchange has been paid for.
 func (c *Controller) Greets(now time.Duration) bool {
-	fullness := c.fullness(now)
-	if c.usual.times() > 1 { // a crowd's handshakes fill the cores before any of its answers is due
-		fullness = max(fullness, unreadFullness(c.reading))
-	}
 	c.link.offered.count++
-	room := c.config.Random() >= fullness-0.5 && c.link.admits(now, &c.link.newcomers, greetBurst)
+	room := c.config.Random() >= c.newcomersFullness(now)-0.5 && c.link.admits(now, &c.link.newcomers, greetBurst)
 	if !room {
 		c.refuse(now)
 	}

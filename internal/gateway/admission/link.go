@@ -14,8 +14,7 @@ const (
 	// scoutRate newcomers a second are let in while the queue drains. They show when it has gone.
 	scoutRate = 64
 	// The limit moves towards the one at which the link has no queue for idleAim of each round.
-	// A line comes in clumps, and loses nothing by waiting, so it aims at lineAim.
-	idleAim, lineAim = 0.4, 0.6
+	idleAim = 0.4
 	// It moves by up to slowly in a round, or rises by up to quickly more once most are let in.
 	slowly, quickly = 0.3, 24
 	// The limit goes when it has refused nobody for unusedSigns.
@@ -56,8 +55,8 @@ func (l *link) isFull(interval time.Duration) bool {
 	return l.lossy && (flooded || l.queuedFor >= longestQueue)
 }
 
-// observe takes the answers that have just left, and whether phones wait in the line. It sets the limit, and returns it.
-func (l *link) observe(now, interval time.Duration, finished int, waiting bool) float64 {
+// observe takes the answers that have just left, and sets the limit.
+func (l *link) observe(now, interval time.Duration, finished int) {
 	l.work.count += float64(finished)
 	l.trips.observe()
 	if l.excess += l.offered.count - l.work.count; l.queuedFor == 0 {
@@ -65,9 +64,7 @@ func (l *link) observe(now, interval time.Duration, finished int, waiting bool) 
 	}
 	l.offered.observe(interval, samples/4)
 	l.work.observe(interval, samples)
-	if l.unusedFor++; waiting {
-		l.unusedFor = 0
-	}
+	l.unusedFor++
 	full, limited := l.isFull(interval), l.limited()
 	switch {
 	case full && !limited:
@@ -78,26 +75,19 @@ func (l *link) observe(now, interval time.Duration, finished int, waiting bool) 
 	case l.unusedFor >= unusedSigns:
 		l.rate = math.Inf(1)
 	default:
-		gain, aim := slowly, idleAim
-		if waiting {
-			aim = lineAim
-		} else if l.idle.rate > aim {
+		gain := slowly
+		if l.idle.rate > idleAim {
 			gain += quickly * math.Pow(min(l.rate/l.offered.rate, 1), 3)
 		}
-		l.rate = max(l.rate*(1+gain*(l.idle.rate-aim)/samples), scoutRate)
+		l.rate = max(l.rate*(1+gain*(l.idle.rate-idleAim)/samples), scoutRate)
 	}
 	rate := l.rate
 	if l.draining = full; full {
 		rate = scoutRate
 	}
-	others := rate
-	if waiting {
-		others *= lineShare
-	}
-	l.newcomers.setRate(now, max(others, scoutRate), burst)
+	l.newcomers.setRate(now, rate, burst)
 	l.called.setRate(now, rate, burst)
 	l.requests.setRate(now, rate, burst)
-	return rate
 }
 
 // admits takes one from a bucket, unless that is too far ahead.

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Room is what a waiting room needs to know of the gateway behind it.
 type Room struct {
@@ -10,31 +13,50 @@ type Room struct {
 	Usual float64
 }
 
-// line sets the pace for phones that can wait: the capacity, less what others use.
-// As they lose nothing by waiting it errs on the low side, which keeps the others' waits short.
+// line sets the pace for phones that can wait: the capacity, less what others use. As they lose
+// nothing by waiting, it gives way before anyone else is refused, and remembers the pace at which it had to.
 type line struct {
 	Room
-	called, others average // requests that were admitted, with a turn and with none
-	idle           int     // signs since a phone came for its turn
+	called, others   average // requests that were admitted, with a turn and with none
+	idle             int     // signs since a phone came for its turn
+	ceiling          float64
+	calm, pressedFor int // signs since that was cut, and for which it has given way
 }
 
 const (
 	// The line may have lineGrowth times the work that was lately done, as nothing yet shows what the shards can take.
 	lineGrowth = 1.7
-	// It would fill what is free of the window in lineFill. So it slows before the window refuses anyone.
-	lineFill = 500 * time.Millisecond
+	// It would fill what is free of the window in lineFill. Others may then go othersRoom times beyond that.
+	lineFill, othersRoom = 500 * time.Millisecond, 1.3
 	// While it has phones, a queue at the shards counts lineCaution times. Terminals wait in that too.
 	lineCaution = 2
 	// lineShare of the work is the line's, however many others come.
 	lineShare = 0.25
+	// Giving way leaves lineCut of its pace. That rises by lineRise in the next round, by twice that in the one after, and so on.
+	lineCut, lineRise = 0.85, 0.01
+	// Giving way for fewer than stallSigns cuts nothing.
+	stallSigns = samples / 4
 )
 
-// observe takes the capacity, the work that was lately done in a second, the room in the window, and the limit of the link.
-func (l *line) observe(capacity, lately, free, link float64, interval time.Duration) {
+// observe takes the capacity, the work that was lately done in a second, the room in the window, and whether to give way.
+func (l *line) observe(capacity, lately, free float64, pressed bool, interval time.Duration) {
 	l.called.observe(interval, samples)
 	l.others.observe(interval, samples)
-	l.idle++
-	spare := min(capacity, lineGrowth*lately) - l.others.rate
-	l.Pace = min(max(min(spare, free/lineFill.Seconds()), lineShare*min(capacity, lately)), (1-lineShare)*link)
-	l.Usual = min(l.Usual+(l.Pace-l.Usual)/(5*samples), link)
+	l.idle, l.calm = l.idle+1, l.calm+1
+	l.ceiling *= 1 + lineRise*float64(l.calm)/samples/samples
+	least := lineShare * min(capacity, lately)
+	switch {
+	case l.idle >= aftermathSigns:
+		l.ceiling = math.Inf(1)
+	case l.pressedFor == stallSigns && l.calm > samples: // those who were called a second ago are still coming
+		l.ceiling, l.calm = max(lineCut*min(l.ceiling, l.called.rate), least), 0
+	}
+	spare := min(min(capacity, lineGrowth*lately)-l.others.rate, free/lineFill.Seconds(), l.ceiling)
+	if l.pressedFor++; pressed {
+		spare = 0
+	} else {
+		l.pressedFor = 0
+	}
+	l.Pace = max(spare, least)
+	l.Usual += (l.Pace - l.Usual) / (5 * samples)
 }

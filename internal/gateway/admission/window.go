@@ -77,10 +77,10 @@ func (w *window) free() float64 {
 	return w.size - w.inFlight[0]
 }
 
-func (w *window) fullness(now time.Duration, u *usual) float64 {
+func (w *window) fullness(now time.Duration, u *usual, room float64) float64 {
 	if w.size == 0 {
 		return 0
 	}
-	used := (w.inFlight[0] + max(w.taken-w.leaving*max(now-w.seenAt, 0).Seconds(), 0)) / w.size
+	used := (w.inFlight[0] + max(w.taken-w.leaving*max(now-w.seenAt, 0).Seconds(), 0)) / (room * w.size)
 	return 1 + (min(used, max(u.times(), used/2))-1)/windowSpan
 }

@@ -21,6 +21,9 @@ const (
 	// unfitExpect bounds the wait for an acceptance at a gateway that is cut off. The cure is often
 	// a restart, which tells no phone. So each must soon ask again, to find that its request is gone.
 	unfitExpect = 500 * time.Millisecond
+	// calledMargin is added to the forecast for a phone that has waited for its turn. Rounds
+	// are uneven in a sale, and a late one would have them all ask again on a link with little to spare.
+	calledMargin = 500 * time.Millisecond
 )
 
 // Exchange is one sealed request, from its first copy until no copy can be taken as new.
@@ -47,6 +50,7 @@ type Exchange struct {
 	// A repeat that comes any sooner has crossed with the proof, and shows no loss.
 	missedAt  time.Time
 	quiet     bool      // its phone wants no notice unless it asks again
+	called    bool      // its phone has waited for a turn
 	gathered  bool      // it is a spend that may wait for its shard's beat
 	guessed   bool      // the time in the last notice rested on no forecast
 	keptUntil time.Time // when the phone has had its chance to ask for a final answer again
@@ -73,6 +77,13 @@ func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
 // Taken notes that the request is within its caller's limits, and has been admitted.
 func (x *Exchange) Taken() { x.taken.Store(true) }
 
+// Called notes that the phone has waited for its turn. Its first notice then says when to expect the proof, and is its only one.
+func (x *Exchange) Called() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.called = x.gathered
+}
+
 // Deliver takes the acceptance or the final answer. It never blocks.
 func (x *Exchange) Deliver(r dispatch.Reply) { x.DeliverLinked(r, nil) }
 
@@ -92,7 +103,7 @@ func (x *Exchange) DeliverLinked(r dispatch.Reply, heldHash []byte) {
 		x.finalAt, x.queued = time.Now(), withItsRound
 		x.lingerAfter(x.finalAt)
 	}
-	proven, quiet := x.first.proven, x.quiet
+	proven, quiet := x.first.proven, x.quiet || x.called && x.first.notices == 1
 	x.mu.Unlock()
 	if sendersFault(r.Failure.GetRefusal()) {
 		x.server.guard.waste(x.first.path.Remote, proven)
@@ -262,12 +273,18 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 	if x.gathered { // or the phone would ask again just before its acceptance came
 		n.Expect = max(minExpect+beat.LongestGap, 3*waited)
 	}
-	if x.server.backend.Unfit() {
+	unfit := x.server.backend.Unfit()
+	if unfit {
 		n.Expect = min(n.Expect, unfitExpect)
 	}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))
+	}
+	if x.reply != nil || x.called && !unfit {
 		wait, known := x.server.outbox.expectedWait(x.born)
+		if x.called {
+			wait += calledMargin
+		}
 		n.Expect, x.guessed = wait-waited, !known
 		if n.Expect <= 0 || x.queued {
 			n.Expect = max(x.server.outbox.forecast.round, waited)

@@ -26,7 +26,8 @@ func (r *reader) greet(a arrival) fate {
 	if a.called || !r.guard.shuns(a.path.Remote, r.behind) {
 		room, linkFull = r.backend.Greets(a.called)
 	}
-	if r.backlogged && !a.called || !room {
+	// A backlog of the line's own making slows the line, and turning others away would not shorten it.
+	if r.backlogged && !a.called && r.fromLine < 0.5 || !room {
 		refusal := datagram.Message{Kind: datagram.Busy, ID: a.ID}
 		if !r.backlogged && !linkFull { // or its knocks would add to that queue, and its turn would not get it through
 			refusal.SetLine(r.room.Expected(r.now))
@@ -45,7 +46,11 @@ func (r *reader) greet(a arrival) fate {
 		return r.challenge(a)
 	}
 	cookie := r.out.cookies.issue(a.path.Remote, a.ID, r.now)
-	expect := r.reminders.await(a, cookie, r.expect, r.now)
+	expect := r.expect
+	if a.called && expect > 0 {
+		expect = min(expect+calledMargin, datagram.MaxExpect)
+	}
+	expect = r.reminders.await(a, cookie, expect, r.now)
 	for _, p := range r.ring.announcement {
 		r.out.scratch = p.Append(datagram.AppendExpect(r.out.scratch[:0], expect))
 		r.out.message(a.path, datagram.Message{Kind: datagram.Key, ID: a.ID, Cookie: cookie, Body: r.out.scratch})

@@ -1,6 +1,7 @@
 package datagramserver
 
 import (
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
@@ -19,7 +20,8 @@ const (
 	// for sheddingWeight times as long as Hellos have been refused, and at most sheddingFor.
 	backloggedAgainAfter, sheddingWeight, sheddingFor = 40 * time.Millisecond, 4, time.Second
 	// A gap between reads counts up to stallAfter. A longer one says nothing of the load.
-	stallAfter = 25 * time.Millisecond
+	stallAfter  = 25 * time.Millisecond
+	linesJudged = 4096
 )
 
 // turn lets one reader at a time at the socket.
@@ -31,6 +33,8 @@ type turn struct {
 	backlog time.Duration
 	// shedding is how much longer a short backlog counts.
 	shedding time.Duration
+	// fellBehind is set by a backlog, until FellBehind is called.
+	fellBehind atomic.Bool
 }
 
 // read is for the reader whose turn it is.
@@ -53,12 +57,16 @@ func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool,
 func (t *turn) isBacklogged(gap time.Duration) bool {
 	backlogged := t.backlog > backloggedAfter || t.backlog > backloggedAgainAfter && t.shedding > 0
 	if backlogged {
+		t.fellBehind.Store(true)
 		t.shedding = min(t.shedding+sheddingWeight*gap, sheddingFor)
 	} else {
 		t.shedding = max(t.shedding-gap, 0)
 	}
 	return backlogged
 }
+
+// FellBehind reports whether the readers have been backlogged since the last call.
+func (s *Server) FellBehind() bool { return s.turn.fellBehind.Swap(false) }
 
 // arrival is a datagram from a phone.
 type arrival struct {
@@ -87,6 +95,8 @@ type reader struct {
 	counts     [fates]int
 
 	mostlyJunk bool // little of the last batch was from phones
+	// fromLine is the share of about the last linesJudged datagrams that were knocks, or showed a ticket.
+	fromLine float64
 }
 
 func newReader(s *Server) *reader {
@@ -122,6 +132,7 @@ func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 	r.backlogged, r.expect = backlogged, r.outbox.expectedAfterKey(r.now)
 	r.behind = backlogged || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
 	for _, d := range batch {
+		r.fromLine -= r.fromLine / linesJudged
 		r.counts[r.sort(d)]++
 	}
 	spare := r.spare()
@@ -141,10 +152,13 @@ func (r *reader) sort(d udp.Datagram) fate {
 	}
 	a := arrival{Message: m, path: d.Path, size: len(d.Data)}
 	if m.Kind == datagram.Knock {
+		r.fromLine += 1.0 / linesJudged
 		return r.answerKnock(a)
 	}
 	a.trip, a.proven = r.out.cookies.age(d.Remote, m, r.now)
-	a.called = r.isCalled(a)
+	if a.called = r.isCalled(a); a.called {
+		r.fromLine += 1.0 / linesJudged
+	}
 	if m.Kind == datagram.Hello {
 		return r.greet(a)
 	}

@@ -20,6 +20,8 @@ type Load struct {
 	Memory float64
 	// Line is how long a phone would wait for a turn.
 	Line time.Duration
+	// SocketBehind is whether datagrams have been coming faster than they are read.
+	SocketBehind bool
 }
 
 // Watch measures each stage for the admission controller, until ctx ends.
@@ -67,6 +69,7 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		InFlight:     in.dispatchers.inFlight() + carriers.Unsent,
 		Shards:       in.view.ShardsWait(),
 		Line:         carriers.Line,
+		SocketBehind: carriers.SocketBehind,
 		Stuck:        in.view.Stuck(now),
 		Backlog:      in.view.CatchingUp(),
 		Cores:        float64(parallel.Cores()),
