@@ -238,7 +238,7 @@ func (c *Controller) fullness(now time.Duration) float64 {
 	reading := c.reading
 	// A round's proofs hold up the reading of a load that is well carried, and refusals would not shorten that
 	// wait. They do shorten that of a surge, which fills the cores before its first proofs are due.
-	if !c.usual.doubled() {
+	if !c.usual.doubled(c.capacity.forecast()) {
 		reading -= c.config.Round / 2
 	}
 	return max(float64(c.rate.lead(now))/float64(burst), c.windowFullness(now), unreadFullness(reading))

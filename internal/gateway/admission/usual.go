@@ -43,5 +43,8 @@ func (u *usual) times() float64 {
 	return (u.offered.rate + 2*u.offered.count + 1) / (overUsual * u.rate)
 }
 
-// doubled reports whether spends come twice as fast. Those of a lost site's clients add less.
-func (u *usual) doubled() bool { return u.rate > 0 && u.offered.rate > 2*max(u.rate, lightLoad) }
+// doubled reports whether spends come twice as fast, and could fill the capacity. Those of a lost site's clients add less.
+// Only those that are read count, and most of a single call's cost is in reading it, so no flood of calls looks much larger than the capacity.
+func (u *usual) doubled(capacity float64) bool {
+	return u.rate > 0 && u.offered.rate > 2*max(u.rate, min(lightLoad, capacity/8))
+}
