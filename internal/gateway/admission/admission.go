@@ -203,7 +203,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 		s.Shards *= lineCaution
 	}
 	c.window.observe(now, c.config.Round, min(c.calm, c.line.idle), c.capacity.queued(), &c.usual, s)
-	c.link.observe(now, interval, s.Finished)
+	c.link.observe(now, interval, s)
 	pressed := s.SocketBehind || c.newcomersFullness(now) > 0.5 || c.link.queuedFor >= samples/2
 	c.line.observe(min(c.limit(1), c.link.called.rate), c.capacity.lately(interval), c.window.free(), pressed, interval)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)

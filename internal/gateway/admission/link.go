@@ -55,9 +55,10 @@ func (l *link) isFull(interval time.Duration) bool {
 	return l.lossy && (flooded || l.queuedFor >= longestQueue)
 }
 
-// observe takes the answers that have just left, and sets the limit.
-func (l *link) observe(now, interval time.Duration, finished int) {
-	l.work.count += float64(finished)
+// observe sets the limit.
+func (l *link) observe(now, interval time.Duration, s Signs) {
+	l.work.count += float64(s.Finished)
+	l.prompt = l.prompt || s.SocketBehind // that queue is for the cores, and makes trips late too
 	l.trips.observe()
 	if l.excess += l.offered.count - l.work.count; l.queuedFor == 0 {
 		l.excess = 0

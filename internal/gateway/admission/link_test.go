@@ -28,8 +28,8 @@ var (
 // linkEnd is a gateway that sees a link only through its clients.
 type linkEnd struct {
 	observer
-	stuck          bool
-	keys, requests int
+	stuck, socketBehind bool
+	keys, requests      int
 }
 
 func newLinkEnd() *linkEnd {
@@ -50,7 +50,7 @@ func (l *linkEnd) carry(span time.Duration, clients ...traffic) []float64 {
 			}
 		}
 		l.now += l.Interval()
-		l.Observe(l.now, admission.Signs{Stuck: l.stuck})
+		l.Observe(l.now, admission.Signs{Stuck: l.stuck, SocketBehind: l.socketBehind})
 	}
 	return shares
 }
@@ -165,6 +165,14 @@ func TestAFullLinkLimitsStreamsOnlyWhileTheShardsRepliesAreLate(t *testing.T) {
 		if during := l.carry(5*time.Second, jammedPhones, traffic{offered: 1000})[1]; stuck && during > 0.1 || !stuck && during < 0.999 {
 			t.Errorf("the shards' replies are late: %v, and %.2f were admitted", stuck, during)
 		}
+	}
+}
+
+func TestAQueueInTheGatewaysOwnSocketIsNoFullLink(t *testing.T) {
+	l := newLinkEnd()
+	l.socketBehind = true
+	if l.carry(10*time.Second, jammedPhones); l.LinkFull() {
+		t.Error("the link was found full")
 	}
 }
 
