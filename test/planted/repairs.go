@@ -21,6 +21,12 @@ func init() {
 			by(repairPackage, "TestALearnerThatIsOfNoUseIsDroppedAndAnotherMachineTried"),
 		plant("repair-counts-marks-from-before-the-closing", copyingFile, ` && m.Closing == n.Closing`, ``).
 			by(repairPackage, "TestAPromotionNeedsAMarkFromAfterTheClosing"),
+		plant("repair-waits-for-a-learner-that-few-hear", copyingFile, `c.member(l).lagged += tickEvery`, `_ = l`).
+			by(repairPackage, "TestALearnerThatTooFewSeatsFindReadyIsDropped"),
+		plant("repair-asks-for-a-used-key", "internal/cluster/roster/machines.go", `case r.knowsKey(o.Key):`, `case false:`).
+			by(repairPackage, "TestASpareThatOffersAUsedKeyHoldsUpNoRepair"),
+		plant("repair-waits-behind-steps-that-cannot-pass", "internal/consensus/rosters/pool.go", `p.backUrged(self, now)`, `_ = now`).
+			by("internal/consensus/rosters", "TestStepsThatCannotPassHoldUpNoOther"),
 		plant("repair-blames-others-for-its-own-cut", repairPackage+"/presence.go", `if p.within(lately, p.anybodyAt) {`, `if true {`).
 			by(repairPackage, "TestASeatThatIsCutOffOrSuspendedBlamesNobody"),
 		plant("repair-seats-note-a-closed-replicas-marks", "internal/consensus/fence/verify.go", ` || nodes.Closed(shard, int(replica))`, ``).

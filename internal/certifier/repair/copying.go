@@ -41,7 +41,7 @@ type member struct {
 	heldAt time.Duration
 
 	// These are a learner's, and last as long as its key.
-	lagged   time.Duration // while a replica had the marks to give it, or while its place's holder was heard
+	lagged   time.Duration // while a replica had the marks to give it, its place's holder was heard, or its step was not taken
 	reopened int
 }
 
@@ -95,6 +95,15 @@ func (c *copying) tick(mark fence.Mark, known bool, wanted func(shard uint16, in
 		}
 	}
 	c.lasted += tickEvery
+}
+
+// noteUntaken counts a tick against learners that are ready for a step. If three seats do not find
+// them so, the step never comes, and without this the other four would never agree to try another machine.
+func (c *copying) noteUntaken(step roster.Step) {
+	learner, _ := c.roster.Learner(step.Shard, int(step.Index))
+	for _, l := range c.roster.Promoted(learner) {
+		c.member(l).lagged += tickEvery
+	}
 }
 
 func (c *copying) take(from roster.Node, answer *wire.Holding) {

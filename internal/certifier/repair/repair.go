@@ -144,6 +144,9 @@ func (s *Seat) plan() {
 		if d.do != step.Do || d.index != step.Index {
 			d = dueStep{step.Do, step.Index, now}
 		}
+		if step.Do == roster.Close || step.Do == roster.Promote {
+			s.copies[step.Shard].noteUntaken(step)
+		}
 		if due[step.Shard] = d; now-d.since >= time.Duration(s.presence.seatsBefore())*turnTime {
 			s.cfg.Submit(s.env.View().Ask(step))
 		}
@@ -166,18 +169,13 @@ func (o observer) Stuck(learner roster.Node) bool {
 	return o.s.isStuck(c, learner)
 }
 
-// Offer passes over a machine whose last learner failed, if another is fit.
-func (o observer) Offer(m roster.Machine, shard uint16) (roster.Offer, bool) {
+// Offer passes over a machine whose last learner failed, if another is fit for the place.
+func (o observer) Offer(m roster.Machine, shard uint16, index int) (roster.Offer, bool) {
 	s := o.s
 	if failedAt, failed := s.spares.failedAt[m.Name]; failed {
-		for _, holder := range s.roster.Replicas(shard) {
-			if !s.wanted(holder.Shard, holder.Index) {
-				continue
-			}
-			for _, other := range s.fitSpares(shard, holder.Index) {
-				if s.spares.failedAt[other.Name] < failedAt {
-					return roster.Offer{}, false
-				}
+		for _, other := range s.fitSpares(shard, index) {
+			if s.spares.failedAt[other.Name] < failedAt {
+				return roster.Offer{}, false
 			}
 		}
 	}

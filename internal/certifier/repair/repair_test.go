@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -36,6 +37,8 @@ type scene struct {
 	has   map[string]*wire.Holding
 	reach map[string]uint64
 	asked []roster.Step
+	// offers has the key that a machine offers, if that is not a fresh one.
+	offers map[string]proof.PublicKey
 }
 
 func keyOf(what ...any) ed25519.PrivateKey {
@@ -73,7 +76,7 @@ func newScene(t *testing.T, seat int) *scene {
 
 func (s *scene) offer(machine string) roster.Offer {
 	m, _ := s.Roster.Machine(machine)
-	return roster.NewOffer(s.Network.ID, m, proof.PublicKey(keyOf(machine, m.Serial)[32:]), keyOf(machine))
+	return roster.NewOffer(s.Network.ID, m, cmp.Or(s.offers[machine], proof.PublicKey(keyOf(machine, m.Serial)[32:])), keyOf(machine))
 }
 
 func (s *scene) addMember(name string) {
@@ -278,6 +281,76 @@ func TestALearnerThatIsOfNoUseIsDroppedAndAnotherMachineTried(t *testing.T) {
 			}
 		})
 	}
+}
+
+// asksOnlyFor requires that the seat asks for learners on one machine, by steps that the roster allows.
+func (s *scene) asksOnlyFor(machine string) {
+	s.t.Helper()
+	s.Run(aliveFor)
+	s.asked = nil
+	if s.Run(time.Second); len(s.asked) == 0 {
+		s.t.Fatal("it asks for nothing")
+	}
+	for _, step := range s.asked {
+		if _, err := s.Roster.After(step); err != nil || step.Offer.Machine != machine {
+			s.t.Fatalf("it asks to %v on %s: %v", step, step.Offer.Machine, err)
+		}
+	}
+}
+
+func TestASpareThatOffersAUsedKeyHoldsUpNoRepair(t *testing.T) {
+	for name, use := range map[string]func(r *roster.Roster, key proof.PublicKey){
+		"a node's": func(r *roster.Roster, key proof.PublicKey) { r.Rekey("gateway-0", key[:]) },
+		"a former one": func(r *roster.Roster, key proof.PublicKey) {
+			r.Rekey("gateway-0", key[:])
+			r.Rekey("gateway-0", keyOf("later").Public().(ed25519.PublicKey))
+		},
+		"a machine's": func(r *roster.Roster, key proof.PublicKey) {
+			r.AddMachine(roster.Machine{Name: "third", Host: "third", Ports: roster.PortsFor(7000, 2), Key: key})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, key := newScene(t, 0), proof.PublicKey(keyOf("used")[32:])
+			s.offers = map[string]proof.PublicKey{"first": key}
+			s.Node(leaver).Crash()
+			s.Run(after)
+			s.asksOnlyFor("first") // so the seat has found that very offer sound
+			s.Roster = s.Roster.Next()
+			use(s.Roster, key)
+			s.asksOnlyFor("second")
+		})
+	}
+}
+
+// Three seats do not hear it, so they agree only to drop it. The other four must come round to that.
+func TestALearnerThatTooFewSeatsFindReadyIsDropped(t *testing.T) {
+	s := newScene(t, 0)
+	s.lose()
+	s.says(roster.Close, nil)
+	if s.Run(2 * after); s.judge(roster.DropLearner) == nil {
+		t.Fatal("it gives up early")
+	}
+	s.Run(after)
+	s.says(roster.DropLearner, nil)
+	s.take(roster.DropLearner)
+	s.asksOnlyFor("second")
+}
+
+func TestAGrowthTriesAnotherMachineAfterALearnerHasFailed(t *testing.T) {
+	s := newScene(t, 0)
+	s.Roster = s.Roster.Next()
+	s.Roster.Grow(0, 5)
+	s.asksOnlyFor("first")
+	for _, step := range []roster.Step{s.asked[0], {Do: roster.DropLearner, Index: 3}} { // it never starts
+		next, err := s.Roster.After(step)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.Roster = next; step.Do == roster.AddLearner {
+			s.Run(after + time.Second)
+		}
+	}
+	s.asksOnlyFor("second")
 }
 
 func TestASeatLeavesAStepToThoseBeforeItForAWhile(t *testing.T) {

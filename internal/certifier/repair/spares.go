@@ -31,6 +31,7 @@ type spares struct {
 type spare struct {
 	at        time.Duration
 	offer     roster.Offer // verified, or zero
+	version   uint64       // of the roster that it was verified by
 	freeBytes uint64
 }
 
@@ -64,9 +65,9 @@ func (s *spares) take(from roster.Node, m *wire.MachineReport) {
 	if last.at != 0 && now-last.at < tickEvery/2 {
 		return
 	}
-	report := spare{at: now, freeBytes: m.FreeBytes}
+	report := spare{at: now, version: s.env.Roster().Version, freeBytes: m.FreeBytes}
 	if len(m.Offers) > 0 && m.Offers[0].Machine == from.On {
-		if o := m.Offers[0]; o == last.offer || s.env.Roster().CheckOffer(s.env.Network.ID, o) == nil {
+		if o := m.Offers[0]; o == last.offer && report.version == last.version || s.env.Roster().CheckOffer(s.env.Network.ID, o) == nil {
 			report.offer = o
 		}
 	}

@@ -23,8 +23,8 @@ type Observer interface {
 	Ready(learner roster.Node) bool
 	// Stuck reports whether a learner has had ample time for that step, and is getting no nearer.
 	Stuck(learner roster.Node) bool
-	// Offer returns a fresh key from a machine that is alive, and fit for a replica of the shard.
-	Offer(m roster.Machine, shard uint16) (roster.Offer, bool)
+	// Offer returns a fresh key from a machine that is alive, and fit for a place.
+	Offer(m roster.Machine, shard uint16, index int) (roster.Offer, bool)
 }
 
 // Plan returns the next step of each shard that has one. Each follows r, so only one can be taken, and it does not
@@ -81,7 +81,7 @@ func (s shard) next() (roster.Step, bool) {
 			continue
 		}
 		for _, m := range Spares(s.roster, s.number, index) {
-			if offer, ok := s.seen.Offer(m, s.number); ok {
+			if offer, ok := s.seen.Offer(m, s.number, index); ok {
 				return roster.Step{Do: roster.AddLearner, Shard: s.number, Index: uint8(index), Offer: offer}, true
 			}
 		}

@@ -50,7 +50,7 @@ func (w *world) Heard(n roster.Node) bool  { return !w.dead[n.On] && !w.away[n.O
 func (w *world) Ready(n roster.Node) bool  { return w.Heard(n) && !w.slow[n.On] }
 func (w *world) Stuck(n roster.Node) bool  { return w.dead[n.On] }
 
-func (w *world) Offer(m roster.Machine, _ uint16) (roster.Offer, bool) {
+func (w *world) Offer(m roster.Machine, _ uint16, _ int) (roster.Offer, bool) {
 	return roster.Offer{Machine: m.Name, Key: w.key()}, !w.dead[m.Name] && !w.away[m.Name] && !w.full[m.Name]
 }
 

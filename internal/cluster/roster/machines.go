@@ -164,8 +164,16 @@ func (r *Roster) CheckOffer(network proof.Hash, o Offer) error {
 		return fmt.Errorf("the offer of %s: %w", m.Name, ErrOutdated)
 	case !o.Key.Usable() || !m.Key.Verify(o.statement(network), o.Signature):
 		return fmt.Errorf("%s did not sign that offer", m.Name)
+	case r.knowsKey(o.Key):
+		return fmt.Errorf("%s offers a key that has been used", m.Name)
 	}
 	return nil
+}
+
+// knowsKey reports whether a node or a machine has or had a key.
+func (r *Roster) knowsKey(key proof.PublicKey) bool {
+	return slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Had(key[:]) }) ||
+		slices.ContainsFunc(r.Machines, func(m Machine) bool { return m.Key == key })
 }
 
 // Place returns n with an offer's key, and with the offering machine's site and a free slot of its ports. The

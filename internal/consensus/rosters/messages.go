@@ -17,7 +17,7 @@ type Report struct {
 	Roster proof.Hash // of that entry's
 
 	Installed *proof.Signature `cbor:",omitempty"`
-	// Backs names the requests that the sender would grant, and Holds all that it has.
+	// Backs names the requests that the sender would grant, with any step that it urges last, and Holds all that it has.
 	Backs, Holds []proof.Hash `cbor:",omitempty"`
 	Votes
 

@@ -3,6 +3,7 @@ package rosters
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -13,7 +14,10 @@ const (
 	// maxRivals bounds the requests other than admissions that a seat backs. It backs
 	// several, or two copies of the operator's folder could split the seats between them.
 	maxRivals = 4
-	maxBacked = roster.Seats + maxRivals
+	// maxBacked adds an admission and an urged step for each seat.
+	maxBacked = 2*roster.Seats + maxRivals
+	// urgeTime is how long a seat urges one of its own steps, before it turns to the next.
+	urgeTime = 2 * time.Second
 )
 
 // pooled is one request that could follow the present entry.
@@ -92,7 +96,7 @@ func (p *pool) backers(r *pooled) (n int) {
 }
 
 // review drops what nobody wants any more, and decides what the seat backs. One that has no vote asks only for its own admission.
-func (p *pool) review(self uint8, votes bool) {
+func (p *pool) review(self uint8, votes bool, now time.Duration) {
 	p.backs[self], p.holds[self] = nil, nil
 	p.requests = slices.DeleteFunc(p.requests, func(r *pooled) bool {
 		// A seat that was resumed asks no more, and would refuse every entry that had its admission.
@@ -127,6 +131,31 @@ func (p *pool) review(self uint8, votes bool) {
 			continue
 		}
 		last, p.backs[self] = rank(r.Request), append(p.backs[self], r.id)
+	}
+	if votes {
+		p.backUrged(self, now)
+	}
+}
+
+// backUrged keeps steps that only a few seats agree to from filling those seats' places for good. Each seat
+// urges its own steps in turn, by naming one last among those that it backs, and every seat that agrees backs that one too.
+func (p *pool) backUrged(self uint8, now time.Duration) {
+	var own []proof.Hash
+	for _, r := range p.requests {
+		if r.Step == nil || r.refusal != nil {
+			continue
+		}
+		if r.own {
+			own = append(own, r.id)
+		}
+		urges := func(ids []proof.Hash) bool { return len(ids) > 0 && ids[len(ids)-1] == r.id }
+		if !slices.Contains(p.backs[self], r.id) && slices.ContainsFunc(p.backs[:], urges) {
+			p.backs[self] = append(p.backs[self], r.id)
+		}
+	}
+	if len(own) > 0 {
+		urged := own[now/urgeTime%time.Duration(len(own))]
+		p.backs[self] = append(slices.DeleteFunc(p.backs[self], func(id proof.Hash) bool { return id == urged }), urged)
 	}
 }
 

@@ -264,7 +264,7 @@ func (s *Seat) mayVote() bool {
 // step does all that what the seat now knows allows, and tells its peers of any change.
 func (s *Seat) step() {
 	votes := s.mayVote()
-	s.pool.review(s.seat, votes)
+	s.pool.review(s.seat, votes, s.env.Elapsed())
 	s.keeper.offer(s.pool.change())
 	s.sign(votes)
 	if votes {
