@@ -42,11 +42,14 @@ func (h held) in(r *roster.Roster) (roster.Node, bool) {
 	return was, false
 }
 
-// isAhead reports whether the folder has a later roster than the machine, which must then not judge it.
-func (h held) isAhead(r *roster.Roster) bool {
-	signed, _ := os.ReadFile(config.PathIn(h.dir, config.RosterFile)) // a node that has none cannot run
-	return roster.Unverified(signed).Version > r.Version
+// lastRoster returns the one that the folder's node last obeyed. It is empty if that cannot be read.
+func (h held) lastRoster() *roster.Roster {
+	signed, _ := os.ReadFile(config.PathIn(h.dir, config.RosterFile))
+	return roster.Unverified(signed)
 }
+
+// isAhead reports whether the folder has a later roster than the machine, which must then not judge it.
+func (h held) isAhead(r *roster.Roster) bool { return h.lastRoster().Version > r.Version }
 
 func readHeld(dirs []string) (all []held, err error) {
 	for _, dir := range dirs {

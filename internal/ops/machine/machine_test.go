@@ -215,6 +215,34 @@ func TestALearnerThatHeldAPlaceUnseenIsKeptLikeAReplica(t *testing.T) {
 	}
 }
 
+// Only a thief's roster can list a promoted key as a dropped learner's.
+func TestALearnerThatKnowsOfItsPromotionIsKeptWhateverALaterRosterSays(t *testing.T) {
+	b := newBench(t)
+	learner := b.place("learner-0-1")
+	b.wantRunning(learner.Name)
+	before := b.rosters.current()
+	b.publish(func(next *roster.Roster) { *next = *next.Settled() })
+	b.must(os.WriteFile(b.nodes.own.Path(learner.Name+"/"+config.RosterFile), b.rosters.folder().SignedRoster, 0o644)) // as its process does
+	b.publish(func(next *roster.Roster) {
+		next.Nodes = before.Next().Nodes
+		next.DropLearnerOf(0, 1)
+	})
+	if b.wantRunning(); b.sweep() != 1 {
+		t.Fatal("it went at once")
+	}
+}
+
+func TestAnotherNetworksFolderIsNeverDeleted(t *testing.T) {
+	b, elsewhere := newBench(t), t.TempDir()
+	_, err := setup.Init(t.Context(), setup.Options{Dir: elsewhere, BasePort: 7400, Shards: 2, Round: time.Second})
+	b.must(err)
+	b.must(os.Rename(filepath.Join(elsewhere, "aggregator-1-0"), b.nodes.own.Path("aggregator-1-0")))
+	b.nodes.own.KeepRetired = 0
+	if b.wantRunning(); b.sweep() != 1 {
+		t.Fatal("it is gone")
+	}
+}
+
 func TestANodeThatGetsItsNameBackHasItsData(t *testing.T) {
 	b := newBench(t)
 	n := b.place("aggregator-0-1")

@@ -95,7 +95,12 @@ func (s *sweeper) isSpare(ctx context.Context, f *config.Folder, h held) bool {
 	if listed || reclaiming(f) || h.isAhead(f.Roster) {
 		return false
 	}
-	if dropped, _ := f.Roster.Node(h.Name); n.Role == roster.Learner && dropped.Had(h.PublicKey[:]) { // a key that was promoted has left that name
+	if network, err := config.LoadNetwork(config.PathIn(h.dir, config.NetworkFile)); err != nil || network.ID != f.Network.ID {
+		return false // this network's roster and replicas say nothing of it
+	}
+	// A key that was promoted has left that name. The folder's own roster must say so too, as the machine's may be a thief's.
+	learned := func(r *roster.Roster) bool { entry, _ := r.Node(h.Name); return entry.Had(h.PublicKey[:]) }
+	if n.Role == roster.Learner && learned(f.Roster) && learned(h.lastRoster()) {
 		return true
 	}
 	path := filepath.Join(h.dir, sinceFile)
