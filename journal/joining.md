@@ -43,7 +43,7 @@ The review proposed a separate online key. The commands already ran beside the o
 
 Machines pass them on, not gateways: a gateway in a copied folder keeps the file that it was given.
 
-Sending them made a new way to lose them. A backup of the operator's folder has no tokens, on purpose, so the next `token add` would have replaced every gateway's file with one token. So an edition is signed only after a machine has said which it has, and a later one is taken first. Only a command for tokens takes one, and says so: otherwise any command would adopt a thief's, and the rotation would sign them anew.
+Sending them made a new way to lose them. A restored operator's folder has no tokens, on purpose ([at first it had](reviews/repairs-and-machines.md#tokens)), so the next `token add` would have replaced every gateway's file with one token. So an edition is signed only after a machine has said which it has, and a later one is taken first. Only a command for tokens takes one, and says so: otherwise any command would adopt a thief's, and the rotation would sign them anew.
 
 ## What discovery cost
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -181,6 +182,78 @@ func TestJoinedMachinesStartFromAnImportedList(t *testing.T) {
 		token := f.deploy("--import", f.Path("spent.csv"), "--expect-states", "1", "--expect-spend", spend)
 		f.Await("a gateway to take the token", func() bool { return f.honours(0, token) })
 		f.spend(exitConflict, 1, 3, "--key", f.Path("former.key"), "--token", token)
+	})
+}
+
+func TestARestoredOperatorBringsBackNoRevokedToken(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		first, home := f.deploy(), filepath.Join(f.Folder(), "operator")
+		f.ask(exitDone, "backup", home, "--with-keys", "--out", f.Path("operator.backup"))
+		f.halt(0)
+		f.operate(exitDone, "token", "revoke", "first")
+		for machine := 1; machine < 4; machine++ {
+			f.halt(machine)
+		}
+		f.run(0) // which alone has missed the revocation
+		f.must(os.RemoveAll(home))
+		f.ask(exitDone, "restore", home, "--from", f.Path("operator.backup"))
+		f.Await("that machine to answer", func() bool {
+			return strings.Contains(f.Run("machine", "list", "--dir", f.Folder(), "--json").Stdout, `"answers":true`)
+		})
+		for _, name := range []string{"second", "third"} {
+			f.Run("token", "add", name, "--dir", f.Folder())
+		}
+		for machine := 1; machine < 4; machine++ {
+			f.run(machine)
+		}
+		f.awaitAll()
+		last := f.operate(exitDone, "token", "add", "last").text("token")
+		f.Await("a gateway to take the last token", func() bool { return f.honours(1, last) })
+		if f.honours(1, first) {
+			t.Error("a revoked token works")
+		}
+	})
+}
+
+func TestARotationFromABackupBringsBackNoRevokedToken(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		first, home := f.deploy(), filepath.Join(f.Folder(), "operator")
+		tokens := filepath.Join(home, config.TokensFile)
+		old, err := os.ReadFile(tokens)
+		f.must(err)
+		f.ask(exitDone, "backup", home, "--with-keys", "--out", f.Path("operator.backup"))
+		f.operate(exitDone, "token", "revoke", "first")
+		f.must(os.RemoveAll(home))
+		f.ask(exitDone, "restore", home, "--from", f.Path("operator.backup"))
+		f.must(os.WriteFile(tokens, old, 0o600)) // as from a backup that is older than the machines' joining
+
+		rotation := f.Go("operator", "rotate", "--dir", f.Folder())
+		f.Await("the rotation", func() bool {
+			if trust, err := os.ReadFile(filepath.Join(home, config.TrustFile)); err == nil {
+				for machine := range 4 {
+					f.must(config.WriteFile(filepath.Join(f.home(machine), config.TrustFile), trust, 0o644))
+				}
+			}
+			return rotation.Done()
+		})
+		if out := rotation.Wait(); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, "a former key signed") {
+			t.Errorf("%+v", out)
+		}
+		f.operate(exitError, "token", "add", "second").fails("a former key signed")
+		_, gateway := f.holder("gateway-0")
+		f.ask(exitDone, "token", "list", "--dir", gateway).is("tokens", "[]")
+
+		present, err := os.ReadFile(filepath.Join(gateway, config.TokensFile))
+		f.must(errors.Join(err, os.WriteFile(tokens, present, 0o600)))
+		f.operate(exitDone, "token", "publish")
+		f.operate(exitDone, "gateway", "renew", "--node", "gateway-0")
+		second := f.operate(exitDone, "token", "add", "second").text("token")
+		f.Await("a gateway to take the second token", func() bool { return f.honours(0, second) })
+		if f.honours(0, first) {
+			t.Error("a revoked token works")
+		}
 	})
 }
 

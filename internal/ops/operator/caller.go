@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,6 +24,7 @@ type Caller struct {
 	Verifier *proof.Verifier
 
 	folder    *config.Folder
+	nodes     atomic.Pointer[roster.Roster] // the folder's, for the transport's goroutines
 	transport *transport.Transport
 	turns     sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
 	// working is the newest epoch in which the nodes have shown a certified round.
@@ -30,11 +32,11 @@ type Caller struct {
 }
 
 func newCaller(f *config.Folder, key crypto.Signer) (c *Caller, err error) {
-	current := func() *roster.Roster { return f.Roster }
 	c = &Caller{folder: f, Verifier: proof.NewVerifier(f.Network)}
-	c.Judge = trust.New(c.Verifier, current)
+	c.nodes.Store(f.Roster)
+	c.Judge = trust.New(c.Verifier, c.nodes.Load)
 	transport.LookUpHosts(f.Roster.Servers())
-	c.transport, err = transport.New(transport.Config{Name: f.Name, Key: key, Network: f.Network.ID, Log: slog.New(slog.DiscardHandler), Roster: current})
+	c.transport, err = transport.New(transport.Config{Name: f.Name, Key: key, Network: f.Network.ID, Log: slog.New(slog.DiscardHandler), Roster: c.nodes.Load})
 	return c, err
 }
 

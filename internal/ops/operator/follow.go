@@ -59,6 +59,7 @@ func (o *Operator) take(view *roster.View, seen Sighting) (err error) {
 	}
 	if err == nil && view != o.View {
 		err = o.Store(view)
+		o.nodes.Store(o.Roster)
 	}
 	if err == nil && view.Height() > 0 && config.Exists(o.Path(earlierDir)) {
 		err = o.Discard(earlierDir)

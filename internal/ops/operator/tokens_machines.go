@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -19,7 +20,7 @@ import (
 
 // editions signs the operator's tokens file for the machines that run gateways.
 //
-// The operator's folder may be an old copy, or a backup, which has no tokens. To sign its file would then bring back what
+// The operator's folder may be an old copy, or restored, and so have no tokens. To sign its file would then bring back what
 // was revoked, and drop what was added. So an edition is signed only once a machine has said which it has.
 type editions struct {
 	*Caller
@@ -28,8 +29,9 @@ type editions struct {
 	// own is the last that this folder signed or took, and newest the last that it or any machine has.
 	own, newest *joining.Tokens
 	answered    []roster.Machine
-	// foreign says that a machine has tokens that a former key signed.
-	foreign bool
+	silent      []string
+	// former is the last edition that a machine has from a former key.
+	former wire.TokensStamp
 }
 
 // ask learns which editions there are.
@@ -42,9 +44,12 @@ func (e *editions) ask(ctx context.Context) (err error) {
 	machines := gatewayMachines(f.Roster)
 	for i, stock := range e.supplyAll(ctx, machines, &wire.MachineSupply{Has: e.own.Stamp()}) {
 		if stock == nil {
+			e.silent = append(e.silent, machines[i].Name)
 			continue
 		}
-		e.answered, e.foreign = append(e.answered, machines[i]), e.foreign || stock.Has.Serial > 0 && stock.Has.Operator != f.OperatorKey
+		if e.answered = append(e.answered, machines[i]); stock.Has.Operator != f.OperatorKey && stock.Has.Serial > e.former.Serial {
+			e.former = stock.Has
+		}
 		if theirs := (*joining.Tokens)(stock.Tokens); theirs.Replaces(f, e.newest.Stamp()) {
 			e.newest = theirs
 		}
@@ -60,13 +65,16 @@ func (e *editions) take() (theirs bool, err error) {
 	switch hash := sha256.Sum256(file); {
 	case err != nil && !missing:
 		return false, err
-	case missing && e.newest == nil && e.foreign:
-		return false, fmt.Errorf("%s is missing, and the gateways' tokens are from before a rotation: check a gateway's file, and copy it there", master)
+	case missing && e.newest == nil && e.answered == nil: // a new file would replace whatever they have
+		return false, fmt.Errorf("%s is missing, and no machine that runs a gateway answers: start one", master)
 	case e.newest == nil, !missing && e.newest == e.own:
-		return false, nil
+		return false, e.checkAfterRotation()
 	case !missing && hash != e.own.Stamp().Hash && hash != e.newest.Hash:
 		return false, fmt.Errorf("%s has changes, and another copy of this folder has sent the gateways other tokens: "+
 			"delete it to take those, or run `keelstone token publish` to replace them", master)
+	case e.newest != e.own && len(e.silent) > 0: // what this folder then signed could overtake a revocation that only those have
+		return false, fmt.Errorf("%s is out of date, and the newest tokens may be on %s: start those, or "+
+			"put the tokens that should hold in that file and run `keelstone token publish`", master, strings.Join(e.silent, ", "))
 	}
 	if file, err = e.newest.File(); err == nil {
 		err = config.WriteFile(master, file, 0o600)
@@ -75,6 +83,17 @@ func (e *editions) take() (theirs bool, err error) {
 		return false, err
 	}
 	return e.newest != e.own, e.newest.Store(e.folder.Dir)
+}
+
+// checkAfterRotation keeps a folder that has never signed or taken an edition, as one from a backup, from replacing a former key's.
+// Its file may have tokens that were revoked, and theirs may have a thief's, so only a person can choose.
+func (e *editions) checkAfterRotation() error {
+	master := e.folder.Path(config.TokensFile)
+	file, _ := sudo.ReadFile(master) // one that cannot be read is not theirs
+	if e.newest != nil || e.former.Serial == 0 || sha256.Sum256(file) == e.former.Hash {
+		return nil
+	}
+	return fmt.Errorf("the gateways keep tokens that a former key signed: check a gateway's file, copy it to %s, and run `keelstone token publish`", master)
 }
 
 // sign returns the edition that has the folder's file, or nil if there can be none yet. It follows ask.
@@ -125,6 +144,13 @@ func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, answere
 		if err := e.ask(ctx); err != nil || e.newest != e.own { // they may be a thief's, so only a command for tokens takes them
 			t = e.newest
 			return err
+		}
+		if err := e.checkAfterRotation(); err != nil {
+			o.Say(err.Error())
+			return nil
+		}
+		if own := e.own.Stamp(); own.Operator == e.former.Operator && own.Serial <= e.former.Serial && own.Hash != e.former.Hash {
+			o.Say("someone else sent the gateways other tokens, and they get this folder's again: if that was you, check `keelstone token list` for any that you revoked")
 		}
 		t, err = e.sign()
 		return err
