@@ -50,7 +50,7 @@ The second refused requests in 9 runs of 34, with a slow committee or a stalling
 
 ## Patient phones
 
-A line hides its demand, so the limit rose at once to infinity, and the link collapsed again every 5 s. While there is a line, the limit now rises slowly and does not go. Of 19,800 phones at three times the capacity, 98 to 100% are served within 85 s on each of the three links, and 99% of everyday requests beside them. The misses are on the short queue, and are *unknown*. One bucket for both kinds refused a quarter of the everyday ones. `go test -run Patient ./internal/gateway/datagramserver -crowds` plays it.
+A line hides its demand, so the limit rose at once to infinity, and the link collapsed again every 5 s. We first had the limit rise slowly while there was a line. The line now [keeps a ceiling of its own](an-on-sale-on-real-processes.md#a-line-of-patient-phones). With the first, of 19,800 phones at three times the capacity, 98 to 100% are served within 85 s on each of the three links, and 99% of everyday requests beside them. The misses are on the short queue, and are *unknown*. One bucket for both kinds refused a quarter of the everyday ones. `go test -run Patient ./internal/gateway/datagramserver -crowds` plays it.
 
 ## Left
 

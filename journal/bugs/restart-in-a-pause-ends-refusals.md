@@ -20,3 +20,5 @@
 ## With four down
 
 **Open.** A leader that hears three seats cannot tell this from a cut, behind which the other four and one liar have recovered its shard and certified the spend. Its word would then have a restored wallet told *refused* of a certified spend, which is worse. The gateway still refuses each request, none is logged, and a wallet that says that its spends are new hears *refused*. The same holds after a full stop from which only four return. `four-certifiers-down-end-refusals` is expected to fail.
+
+We looked again once a spend that never left had become *refused* on the wallet's record alone. The same could be done for *no quorum*, or a leader could give a weaker word without the seats. Either would tell a wallet whose record is wrong *refused* of a certified spend, with no liar, where the guarantees say that this refusal has the shard's word. Turning such spends away as *busy* is the same change under another name. With no seat in reach, the outage and the cut give the leader the same messages, so no rule gives both. We kept the guarantee.
