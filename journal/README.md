@@ -59,7 +59,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - Refusals fall on the callers who cost most: [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md).
 - Questions about an accepted spend still pass: [asking-again](asking-again.md), [accepted-questions](accepted-questions.md).
 - A crowd of phones waits for turns, at another address if need be: [turns](turns.md), [turns-and-refusals](reviews/turns-and-refusals.md).
-- A gateway paces its proofs, and admits less when its link is full: [pacing-proofs](pacing-proofs.md), [full-link](full-link.md), [phones-in-a-surge](phones-in-a-surge.md).
+- A gateway paces its proofs, and admits less when its link is full: [pacing-proofs](pacing-proofs.md), [full-link](full-link.md), [a-smaller-rule-for-a-full-link](a-smaller-rule-for-a-full-link.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md).
 
 ## Gateways and clients
 
