@@ -25,7 +25,9 @@ Only in part.
 
 ## The eased check
 
-`mark-forgotten` had been changed to pass any grant from a seat with an agent, once that seat had noted a mark of the grant's term. The behaviour is safe: to a candidate, a late grant is one that the network delayed. But the check excused more than that, such as a grant with no mark at all. It now requires every mark that the seat had noted when it asked for the signature, as it does of a key in a file, and still every mark of an earlier term. The planted bug `agents-grant-leaves-out-its-own-term` shows the difference.
+`mark-forgotten` had been changed to pass any grant from a seat with an agent, once that seat had noted a mark of the grant's term. The behaviour is safe: to a candidate, a late grant is one that the network delayed. But the check excused more than that, such as a grant with no mark at all. It now requires every mark that the seat had noted when it asked for the signature, as it does of a key in a file, and still every mark of an earlier term. No seed in 200 had such a grant, so `TestAnAgentExcusesNoMarkThatWasNotedBeforeItWasAsked` shows the difference.
+
+One seed of that theme failed with no faulty agent at all. With a certification of 3 s, its story began before the first round, and counted the spends that a network rightly refuses until then. It now waits for the second round, as the stories of sick checkers and lost sites do. Its faults and its limit are the same.
 
 ## What held, by reading
 

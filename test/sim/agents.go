@@ -64,6 +64,10 @@ func (r *run) stopAnyAgent() {
 
 // stopTwoAgents goes on, with other seats each time, while clients look states up.
 func (r *run) stopTwoAgents() {
+	if begun := func() bool { return r.rounds.number() >= 2 }; !begun() { // a network refuses spends until it has rounds
+		r.once(begun, r.stopTwoAgents)
+		return
+	}
 	d := r.between(agentNotice, 2*agentNotice)
 	r.storm.sickened = true
 	for _, m := range r.some(2, r.certifiers()) {
