@@ -207,6 +207,7 @@ func (r *request) conclude(result *Result) {
 	end := r.Ending
 	switch end.Outcome {
 	case machine.WithAnswer:
+		result.Revived = r.Lapsed() && r.deadline != 0 && result.Round > r.deadline
 		return
 	case machine.AsAccepted:
 		*result = r.result(Accepted)

@@ -92,6 +92,9 @@ type Result struct {
 	// Dead marks an Expired whose proof is from the spend's last round or later.
 	// This signature can never be certified, and the proof shows that to anyone.
 	Dead bool
+	// Revived marks a Certified or Conflict that came after a proof that the spend had missed its deadline.
+	// Another try got the state spent before that expiry could be confirmed.
+	Revived bool
 
 	// For Refused and Unknown. Reason is for a person, and may be the gateway's text.
 	// An Unknown has a Refusal if its last try was refused. After Unauthorized, get a new token before you send it again.

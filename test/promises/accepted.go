@@ -52,6 +52,7 @@ type doubt struct {
 	deadline    uint64
 	outcome     string
 	proven      bool
+	revived     bool // its client had the proof of its expiry, and then that of a later round which has the state
 	fresh       bool
 	// Its client waited until endedAt or, if that is zero, until its history ended.
 	sentAt, acceptedAt, endedAt, waitedUntil int64
@@ -86,8 +87,8 @@ func (c *Checker) noteAcceptance(q *request) {
 		}
 		_, proven := q.claim()
 		c.log.doubts = append(c.log.doubts, doubt{
-			position: at, id: q.sent.StateID, payload: q.spend().payload(), deadline: a.Deadline, outcome: outcome, proven: proven, fresh: q.sent.Kind == "fresh",
-			sentAt: q.sent.At, acceptedAt: a.At, endedAt: r.At, waitedUntil: max(r.At, q.abandonedAt),
+			position: at, id: q.sent.StateID, payload: q.spend().payload(), deadline: a.Deadline, outcome: outcome, proven: proven, revived: r.Revived,
+			fresh: q.sent.Kind == "fresh", sentAt: q.sent.At, acceptedAt: a.At, endedAt: r.At, waitedUntil: max(r.At, q.abandonedAt),
 		})
 	}
 	for _, pause := range c.options.Pauses {
@@ -204,16 +205,19 @@ func (c *Checker) checkLogOrder() map[position]uint64 {
 
 // checkMissed judges an accepted spend that is not in any round up to its deadline.
 func (c *Checker) checkMissed(d doubt, coveredBy uint64, seen sightings) {
+	waitsFrom := max(c.deadlineCame(seen, d.deadline), d.sentAt) // a retry may be sent after its deadline
 	notice, known := c.headers[d.deadline+noticeRounds]
 	late := known && d.endedAt > notice.Time*1000+c.options.ClockSkew.Microseconds()
 	if late && d.outcome == expired { // rounds at their usual pace leave this long, but those that catch up can leave no time at all
-		waitsFrom := max(c.deadlineCame(seen, d.deadline), d.sentAt) // a retry may be sent after its deadline
 		late = c.since(waitsFrom, d.endedAt) > (noticeRounds-1)*time.Duration(c.network.RoundLength)
 	}
 	readmitted := d.outcome == certified || d.outcome == conflict
 	if !c.lostBefore(d.position, d.deadline) {
 		c.report.Missed[d.deadline]++
 		c.checkShardWasDown(d)
+	} else if d.revived && d.proven && c.since(waitsFrom, d.endedAt) <= noticeTime {
+		// Its client was told in time. But another try had reached the new log, so "expired" would have been wrong.
+		readmitted, late = false, false
 	}
 	switch {
 	case coveredBy != 0 && coveredBy <= d.deadline:

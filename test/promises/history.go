@@ -39,6 +39,7 @@ type line struct {
 	AsOf     *uint64  `json:"as_of_round"`
 	Proof    hexBytes `json:"proof"`
 	Unproven bool     `json:"unproven"`
+	Revived  bool     `json:"revived"`
 	Refusal  string   `json:"refusal"`
 	Wrong    string   `json:"wrong"`
 

@@ -9,7 +9,8 @@ import (
 //
 // The spends that its log had accepted and no round had taken are gone. They must
 // expire, or be certified by their deadline from the new log, where they have
-// no place before other spends or their rivals. Nothing else is excused.
+// no place before other spends or their rivals. If a try reaches the new log just as the
+// deadline passes, its client must hear of the expiry, and then of the binding. Nothing else is excused.
 type Loss struct {
 	Shard uint16
 	At    time.Time

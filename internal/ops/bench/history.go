@@ -159,6 +159,9 @@ func (h *history) received(now time.Duration, e *expectation, r *client.Result, 
 		l.number("index", r.Position.Index)
 		l.number("deadline", r.Deadline)
 	}
+	if r.Revived {
+		l.value("revived", true)
+	}
 	if h.proofs && len(r.Proof) > 0 {
 		l.hex("proof", r.Proof)
 	}
