@@ -18,7 +18,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - The tree is a function of the logs and the certified cuts, and the committee witnesses each log: [log](log.md), [replica](replica.md), [former-keys-and-terms](former-keys-and-terms.md), [signed-cuts](signed-cuts.md).
 - Certifiers vote under ballots, and none leads: [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md).
-- Limits count seconds, so that rounds can be short: [short-rounds](short-rounds.md). A chance delay costs no last step: [lost-last-steps](lost-last-steps.md).
+- Limits count seconds, so that rounds can be short: [short-rounds](short-rounds.md). A chance delay costs no last step: [lost-last-steps](lost-last-steps.md). A new leader gets through its backlog: [a-new-leaders-backlog](a-new-leaders-backlog.md).
 - Five seats check a busy shard, and a far site gets one copy: [five-seats-check](five-seats-check.md), [bytes-between-sites](bytes-between-sites.md).
 - A round is built and attested in steps while it is open: [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md).
 - Any of seven replicas may sequence, under a lease: [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md), [the-records-quorums](the-records-quorums.md).

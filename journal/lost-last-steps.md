@@ -16,7 +16,7 @@ So the path would meet the aim, the second row brings the p99 to about 1,500, an
 
 ## Each change
 
-The load scenario `four-rough-sites` copies that run: machines lose 1.5 to 18% of their time in random pauses. It was tuned until the median wait, a step's time and the calls were about as measured. Cells are the mean of 12 seeds of 20 s. One seed's p99 varies by about 60 ms, so the mean's error is near 20, and the first two changes are within it when alone. **None has been measured on real machines.**
+The load scenario `four-rough-sites` copies that run: machines lose 1.5 to 18% of their time in random pauses. It was tuned until the median wait, a step's time and the calls were about as measured. Cells are the mean of 12 seeds of 20 s. One seed's p99 varies by about 60 ms, so the mean's error is near 20, and the first two changes are within it when alone. **None has been measured alone on real machines,** and the one run with all three had hosts too bad to compare.
 
 | | p99, ms | Median | Calls in 160 slices | Seats' cores |
 |---|--:|--:|--:|--:|
@@ -36,7 +36,7 @@ With no pauses, twelve shards went from 1.24 to 1.23 s.
 
 ## Two more
 
-**A leader that waits for seats keeps the lead.** Three moves in those runs gave *late* as their reason, and each came with waits of 2.8 to 4.4 s: one in the calm, one just after a site was lost, and one as it came back. The nodes' logs were not kept, so their causes are unknown. The simulation showed one such move that was needless: three seats' disks turned slow, and the move got half of 20 s of spends refused. A step that gets three attestations promptly shows that the leader does its part. The simulated loss of a site shows no second move, so that tail is **not known to be mended**.
+**A leader that waits for seats keeps the lead.** Three moves in those runs gave *late* as their reason, and each came with waits of 2.8 to 4.4 s: one in the calm, one just after a site was lost, and one as it came back. The nodes' logs were not kept, so their causes are unknown. The simulation showed one such move that was needless: three seats' disks turned slow, and the move got half of 20 s of spends refused. A step that gets three attestations promptly shows that the leader does its part. The simulated loss of a site shows no second move, but [a later run](a-new-leaders-backlog.md) kept its logs, and showed another cause.
 
 **A thin link.** We had blamed calls of the reserves. There were none. A shard that its link holds under 2,048 spends a slice counted as light, and sent seven copies. It now counts as busy if its window has kept spends out of a step. With 50 Mbit/s and 1,800 spends a second, 56% were certified before, and 56 to 75% over six seeds after. A flood of eight times the link still certifies next to nothing.
 
