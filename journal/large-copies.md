@@ -30,6 +30,28 @@ The table shows the first two together. The rest were found by reading, and matt
 | A new shard fetched 2M of the *network's* leaves at a time, each a pass over its parent's recent runs, or copied again if 64 rounds behind | It goes by its own share, with a hard bound on memory, and copies again only if that is less work |
 | A page of old rounds could scan a whole subtree | It covers about 2M stored leaves |
 
+## A source that is short of cores
+
+On real machines, with sites 30 ms apart and 19,000 spends a second on the shard, a learner copied 250M leaves at a steady 0.47M a second. We first suspected the round trip. But twelve full pages are 28 MB in flight, and in simulation the fetcher takes 2.4M a second across 30 ms from a source that gives 2.5M. The machines' counters, over 228 s, in cores of four:
+
+| | Busy | Idle | Taken by a neighbour |
+|---|---|---|---|
+| The source, a follower | 0.90 | 0.76 | 2.32 |
+| The leader | 1.93 | 1.79 | 0.23 |
+| The learner | 0.43 | 3.28 | 0.31 |
+
+So the source got 28% of the time that it asked for. Its process used 0.24 cores more than before the copy, or about 0.6 µs a leaf. The counters do not say whether its scans or its socket waited most. The fetcher left a source only when that failed a request, so it never asked the leader.
+
+A learner now takes each source's rate over 10 s. Under a million leaves a second it tries the others, and stays with a later one only if that is 1.5 times as fast, or fast enough. In simulated time, for 16.8M leaves (`TestALearnerLeavesASlowSourceOnlyForAFasterOne`):
+
+| Follower and leader, M leaves a second | Before | After |
+|---|---|---|
+| 2.5 and 2.5 | 7.0 s | 7.0 s, none from the leader |
+| 0.47 and 2.5 | 35.9 s | 15.4 s, of which the first 10 s find the follower slow |
+| 0.47 and 0.5 | 35.9 s | 36.7 s, with one spell at the leader |
+
+It has not been run on real machines, and what such a copy adds to the wait for spends at the leader is not measured. The leader paces it like any source. Asking both at once would be faster still, but every copy would then load the leader.
+
 ## Left
 
 - A crash forgets the subtree that is coming: up to a minute at full speed.

@@ -5,6 +5,7 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -52,6 +53,7 @@ type transfer struct {
 	answered        time.Duration // when the latest request that has had a page was made
 	done            func(error)
 	saving
+	choice
 }
 
 // Fetcher fetches for one ledger, one set of wants at a time.
@@ -181,7 +183,7 @@ func (f *Fetcher) finish(w *Want) {
 func (f *Fetcher) ask(w *Want, p *page) {
 	r := request{id: f.env.Rand().Uint64() | 1, turn: w.turn, askedAt: f.env.Elapsed(), halvings: f.halvings}
 	if sources := slices.Concat(f.sources(), w.Others); len(sources) > 0 && !f.abandons(w) {
-		r.source = sources[w.turn%len(sources)].Name
+		r.source = cmp.Or(f.transfer.favourite, sources[w.turn%len(sources)].Name)
 		f.env.Send(r.source, &wire.LeavesRequest{ID: r.id, Start: p.start, End: p.end, From: w.From, To: w.To, Through: w.Through, Halvings: r.halvings})
 	}
 	p.awaited, p.requests = r.id, append(p.requests[max(len(p.requests)+1-maxRequests, 0):], r)
@@ -217,6 +219,7 @@ func (f *Fetcher) run(w *Want, work func() error, then func()) {
 
 // askAnother moves on from the source that has failed a request. All the pages that it was asked for count as one miss.
 func (f *Fetcher) askAnother(w *Want, p *page, failed request) {
+	f.transfer.noteFailure(failed.source, f.sources)
 	if t := f.transfer; w.turn == failed.turn {
 		w.turn++
 		if t.Misses++; t.Misses%1000 == 100 {
@@ -280,6 +283,9 @@ func (f *Fetcher) takeAnswer(w *Want, p *page, r request, m *wire.Leaves) {
 	}
 	w.arrive(p, m.Data, m.Next)
 	f.resize(r, len(m.Data)/proof.LeafSize, now-r.askedAt)
+	if self, _ := f.env.Roster().Node(f.env.Name); self.Role == roster.Learner && w.From == 0 { // later rounds lie too thinly to show a rate
+		t.notePage(r.source, len(m.Data)/proof.LeafSize, now, f.sources)
+	}
 	w.turn, f.source = r.turn, r.turn
 	t.Misses, t.PageAt, t.AtStake, t.answered = 0, now, now-t.active[0].began, max(t.answered, r.askedAt)
 	f.takeNext(w)
