@@ -30,7 +30,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - Leaves are merged at a level rate: [leaf-store](leaf-store.md), [large-shards](large-shards.md), [old-states](old-states.md).
 - A replica starts from an outline, or copies from a peer: [quick-restart](quick-restart.md), [batched-copies](batched-copies.md), [large-copies](large-copies.md).
-- The seats replace a dead replica by themselves: [unattended-repair](unattended-repair.md).
+- The seats replace a dead replica by themselves: [unattended-repair](unattended-repair.md), [clients-under-repairs](reviews/clients-under-repairs.md).
 - Every replica keeps every round: [history](history.md), [old-cuts](old-cuts.md), [roots-of-a-split](roots-of-a-split.md).
 - Seats sync what proves a dead shard's spends before those are accepted: [evidence-from-witnesses](evidence-from-witnesses.md), [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
 - The log writes its last batches twice: [log-files](log-files.md), [last-batch](last-batch.md).
