@@ -39,10 +39,11 @@ The five, and the further guarantees that a client can see, are checked [as befo
 | c6888cd9 | 2 shards, 4,000 a second | 1 s | A leader logs forgeries, and dies, or a follower is moved or wiped meanwhile | 2 | 165,757 |
 | c6888cd9 | 1 shard of five, 7 joined | 1 s | Repairs with second faults; random ones | 6 | 62,506 |
 | c6888cd9 | 1 shard, 3,000 a second | 250 ms | Two lying seats beside wiped ones; three down; every node loses power | | 182,350 |
+| c6888cd9 | 2 shards, spares | 250 ms | The only copy is away, twice; the learner, the planning seat or three seats fail at a step; a move | 6 | 90,136 |
 
-In all: 1.49 million acceptances, 1.78 million proofs and 49 promotions. In the runs at 2,500 a second or more, most entries held over 64 spends.
+In all: 1.58 million acceptances, 1.90 million proofs and 55 promotions. In the runs at 2,500 a second or more, most entries held over 64 spends.
 
-Both times that the only copy was away, the seats added a learner, closed nothing, and `status` said `repair_blocked`. Our first try at this paused the follower, and so tested nothing: its socket had kept the entries.
+All four times that the only copy was away, the seats added a learner, closed nothing, and `status` said `repair_blocked`. Our first try at this paused the follower, and so tested nothing: its socket had kept the entries.
 
 ## A forgery stops a network of one shard
 
@@ -57,8 +58,8 @@ A replica that lies is outside the fault model, and can hold up its shard in oth
 ## What else was seen
 
 - **A shard that had lost two of three waited 15 s between the closing and the first promotion.** That is the silence which lets a cut-off leader stop. The second repair took 3 s in all.
-- **Eleven spends had their proofs up to 1.5 s later than the checker allows,** at 250 ms. Their shard died, and the SDK first said *unknown*, as another of its tries was still unanswered. That is the known issue `repeat-unproven`.
-- **105 SDK requests took just over 16 s, against a timeout of 15,** on starved cores, as in the last review.
+- **Fourteen spends had their proofs later than the checker allows,** by up to 9 s, in two runs at 250 ms. Each was sent just as its shard died. At the deadline the SDK said *unknown*, marked unproven, as another of its tries was still unanswered, though every gateway was up. That looks like the known issue `repeat-unproven`, but we did not trace the other try.
+- **105 SDK requests took up to 16.4 s, against a timeout of 15,** on starved cores, as in the last review.
 - **A machine that was restored from before an upgrade was staged stayed out** until that was staged again, as documented. So one run missed its limit for ending.
 - **Followers logged "the leader leaves spends of the log out of a round" of an honest leader,** when their own check had only been overtaken by a later round.
 - **Rounds stood for 3.5 and 4.6 s with every quorum up,** in one run on crowded cores. That is not traced.
