@@ -12,6 +12,8 @@ func init() { bugs = append(bugs, unsavedEvidenceBugs...) }
 
 var unsavedEvidenceBugs = []bug{
 	plant("evidence-never-synced", stashFolder+"series.go", `err = f.Sync()`, `_ = f`).in(sim.LostMemories),
+	plant("short-file-of-evidence-emptied-by-the-next-write", stashFolder+"series.go", `isNew, offset, disk`, `isNew || offset == 0, offset, disk`).
+		by("internal/certifier/check", "TestAPowerCutDuringAWriteCostsNoEarlierEvidence"),
 	plant("witnesses-never-read-back", stashFolder+"load.go", `slices.Clip(read.parts)`, `slices.Clip(read.parts[:0])`).in(sim.LostMemories),
 	plant("receipts-never-read-back", stashFolder+"load.go", `, read.receipts`, `, nil`).in(sim.LostMemories),
 	plant("attested-before-the-witness-is-synced", "internal/certifier/check/build.go", `min(b.written, b.stashed)`, `b.written`).

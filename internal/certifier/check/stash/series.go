@@ -97,7 +97,7 @@ func (s *series) write() {
 		round, size, memory = max(round, r.round), size+r.size, memory+r.memory
 	}
 	f, notes := s.openFile(round), make([]func(*file), len(taken))
-	name, tail, offset := f.name, f.tail, f.size-int64(len(f.tail))
+	name, tail, offset, isNew := f.name, f.tail, f.size-int64(len(f.tail)), f.size == 0
 	var err error
 	s.writing, s.writingSince, f.busy = true, env.Elapsed(), true
 	env.Go(func() {
@@ -111,7 +111,7 @@ func (s *series) write() {
 			data, notes[i] = r.write(data, name, offset)
 		}
 		written, tail = int64(len(data)-len(tail)), slices.Clone(data[len(data)&^(disk.Align-1):])
-		err = writeBlocks(env.FS, name, offset, disk.WholeBlocks(data))
+		err = writeBlocks(env.FS, name, isNew, offset, disk.WholeBlocks(data))
 	}, func() {
 		if s.writing, f.busy = false, false; err != nil {
 			s.queue, s.waiting = append(taken, s.queue...), append(waiting, s.waiting...)
@@ -164,10 +164,10 @@ func (s *series) openFile(round uint64) *file {
 }
 
 // writeBlocks is a job. It bypasses the kernel's cache, which took most of a write's time, for bytes that are seldom read.
-// So a file ends with zeros, at which a reader stops.
-func writeBlocks(files disk.FS, name string, offset int64, data []byte) error {
+// So a file ends with zeros, at which a reader stops. One that is shorter than a block is written from its start, but is not new.
+func writeBlocks(files disk.FS, name string, isNew bool, offset int64, data []byte) error {
 	open := files.OpenDirect
-	if offset == 0 {
+	if isNew {
 		if err := files.MkdirAll(Dir); err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func writeBlocks(files disk.FS, name string, offset int64, data []byte) error {
 	if _, err = f.WriteAt(data, offset); err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err == nil && offset == 0 {
+	if err = errors.Join(err, f.Close()); err == nil && isNew {
 		err = files.SyncDir(Dir)
 	}
 	return err
