@@ -83,7 +83,3 @@ The last run's p99 is not explained. `bench` itself ran 139 ms late in it. Two l
 ## A flaw found on the way
 
 A surge that makes a one-core leader miss a round has no proofs to make for two seconds. So `flow/demand.go` takes three times the usual traffic as served, and catching up then admits that much, with over 3 s queued. Counting a rise only once its spends are certified cut the misses of `shard-surge-2x` to 1 in 30, but `sudden-load` then refused spends on 19 seeds of 24. Counting none while catching up changed little. Neither was kept.
-
-## The larger inbox slowed readers
-
-Sixteen streams that each keep 256 lookups open got 200,000 answers a second at f235dad6, and 321,000 to 338,000 at d23a4452 (32 Zen 3 cores, three runs each in turn). That is 4,096 lookups in each 20 ms: none of eight inboxes ever filled, so every window waited out the gathering. The first guesses were the polls' new pace and the streams' new workers, and neither had a part in it. An inbox that is mostly lookups is full at 512 again.

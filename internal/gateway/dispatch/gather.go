@@ -22,8 +22,6 @@ const (
 	busyBatch = 16
 	// fullInbox requests have nothing to gain by waiting for more.
 	fullInbox = 2048
-	// Lookups meet no beat, and a reader that keeps a window of them open sends no more until it has answers.
-	fullOfLookups = 512
 )
 
 // gathering is where a spend stands with its beat. Only a first try waits for one.
@@ -123,7 +121,7 @@ func InboxWait(inbox []Submission, gatherUntil Instant) (wait time.Duration, cha
 	newest := &inbox[len(inbox)-1]
 	left := gatherUntil - newest.Born
 	switch {
-	case len(inbox) == fullInbox, len(inbox) == fullOfLookups && mostlyLookups(inbox), newest.Prompt && left > BatchWait:
+	case len(inbox) == fullInbox, newest.Prompt && left > BatchWait:
 		return max(inbox[0].Born+BatchWait-newest.Born, 0), true
 	case len(inbox) > 1:
 		return 0, false
@@ -131,14 +129,4 @@ func InboxWait(inbox []Submission, gatherUntil Instant) (wait time.Duration, cha
 		return left, true
 	}
 	return BatchWait, true
-}
-
-func mostlyLookups(inbox []Submission) bool {
-	lookups := 0
-	for i := range inbox {
-		if inbox[i].Lookup {
-			lookups++
-		}
-	}
-	return 2*lookups > len(inbox)
 }

@@ -24,7 +24,7 @@ var counts = map[string][]string{
 	"internal/consensus/shardlog":    {"maxRunBytes"},
 	"internal/shard/answer":          {"maxUnsent", "maxQueued"},
 	"internal/shard/ledger":          {"minBusyRound", "minHintedRound", "readAhead"},
-	"internal/gateway/dispatch":      {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox", "fullOfLookups"},
+	"internal/gateway/dispatch":      {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "farHandicap", "maxClaims", "fullBatch", "fullInbox"},
 	"internal/gateway/admission":     {"minRate"},
 	"internal/shard/admit":           {"quietRate", "maxDeposit"},
 	"internal/certifier/check/stash": {"maxUnwritten", "earlyBytes"},
