@@ -44,7 +44,10 @@ Each entry records one decision: the problem, the options with their figures, an
 - After a full stop, nodes wait for every node and the archive: [going-back](going-back.md), [going-back-unseen](going-back-unseen.md).
 - A certifier on doubtful data needs four intact seats: [four-intact-seats](four-intact-seats.md), [a-restored-seat-beside-two-liars](a-restored-seat-beside-two-liars.md).
 - A wiped seat rejoins in a new generation, so no quorum counts what it has forgotten: [generations](generations.md), and before that [forgotten-answers](forgotten-answers.md).
-- A chain of rosters, with generations, is modelled and not yet built: [certified-rosters](certified-rosters.md).
+- The seats certify a chain of rosters: [certified-rosters](certified-rosters.md).
+- Machines join with keys of their own: [joining](joining.md).
+- The operator signs a desired state, and the seats take the steps: [a-desired-state](a-desired-state.md).
+- The target, run on many machines: [the-target-on-many-machines](the-target-on-many-machines.md).
 - Marks name a running hash of the log: [marks-bind-the-entries](marks-bind-the-entries.md).
 - Seats sign their notes, and a leader cannot undo its own term: [a-leaders-own-term](a-leaders-own-term.md), [marks-and-signers](reviews/marks-and-signers.md).
 - Followers check signatures only on doubt: [checking-on-doubt](checking-on-doubt.md).

@@ -83,3 +83,9 @@ The last run's p99 is not explained. `bench` itself ran 139 ms late in it. Two l
 ## A flaw found on the way
 
 A surge that makes a one-core leader miss a round has no proofs to make for two seconds. So `flow/demand.go` takes three times the usual traffic as served, and catching up then admits that much, with over 3 s queued. Counting a rise only once its spends are certified cut the misses of `shard-surge-2x` to 1 in 30, but `sudden-load` then refused spends on 19 seeds of 24. Counting none while catching up changed little. Neither was kept.
+
+## Reading streams less often slowed readers
+
+Sixteen streams that each keep 256 lookups open get 200,000 answers a second, and got 321,000 to 338,000 at d23a4452 (32 Zen 3 cores, three runs each in turn). Lookups of unspent states fell from 202,000 to 175,000. Swapping the programs showed that the gateway is the cause, and not the client.
+
+The first figure is 4,096 lookups in each 20 ms, so every window waits out a whole gathering. **The first guess was the larger inbox, and was wrong.** Submitting an inbox of lookups at 512 (f0072f54), or at 256, changed nothing, and was taken back. By reading, the cause is a step earlier: a busy gateway does not read its streams until a dispatcher wants their requests, so no inbox can fill sooner. A stream whose last read held many lookups could be read again at once. That is not built, so this stays slower than the last release. A reader can keep more lookups open to make up for it.

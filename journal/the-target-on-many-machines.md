@@ -53,3 +53,39 @@ Machines now join, and repair the network themselves. Followers no longer check 
 2. Is a destroyed machine's replica repaired with no person, with nothing refused, and what does the copy cost the p99?
 3. Does a switch to another program pass at that load, with nothing refused and a pause under 3 s?
 4. What does the loss of a site cost now, and what do the nodes' logs say of its slowest spends?
+
+The run was of 73ff7e01, once for each case, on 49 machines with gateways of six cores. No answer was wrong. **Its hosts were overloaded:** other tenants took over 30% of the cores of nine of the 39 servers, and up to 52%. So it says how the network behaves on bad machines, and little about the target.
+
+| At 150,000 a second | Result | Mark |
+|---|---|---|
+| No fault, 70 s | p50 1,185 ms. After the first 10 s, 1.6% were refused, nearly all in shard 1, whose leader had lost half of its cores | Missed |
+| The sequencer's site is cut off for 20 s | p99 6 to 7 s for four seconds. **256,273 refused,** until the run ended 13 s after the heal | Missed |
+| A switch to another program | It passed on all 39 nodes. Spends waited up to 10 s, and **1,050,930 were refused** in the 25 s that followed. Bench itself withheld 2% of those | Missed |
+| A replica's machine is destroyed, with `--repair-after 30s` | A spare began to copy after 31 s, with no person. It had 34% of 250M leaves after 203 s, when we ended the run. From second 60 the p99 was 2.0 s, and 0.1% were refused | Not finished; about twice too slow |
+
+**Was it the code or the hosts?** We then ran f235dad6, the second run's program, on the same machines. Before any fault it refused 6.4%, with a p99 over 9 s, though a generator fell behind as well. So today's code is not the cause, as far as one run of each can say.
+
+| ms, with no fault | Typical | 90% | 99% | The limit |
+|---|--:|--:|--:|--:|
+| Log and mark | 99 | 127 | 321 | 60 |
+| The last step of a round | 140 | 267 | 487 | 60 |
+| A seat checks a step | 50 | 146 | 388 | About 10 |
+| The close, to the last shard's offer | 128 | 223 | 309 | 0 |
+| The two votes, with the record | 118 | | | 60 |
+
+| The median machine, % of its cores | Computing | Sending | Waiting for a disk | Stolen | The worst machine's stolen |
+|---|--:|--:|--:|--:|--:|
+| Certifier | 28 | 23 | 1 | 6 | 42 |
+| A replica that led for a time | 15 | 18 | 1 | 5 | 52 |
+| Follower | 7 | 11 | 2 | 19 | 52 |
+| Gateway | 9 | 28 | 0 | 21 | 50 |
+
+**Why the last were last.** The slowest steps were those of the two leaders that lost half of their cores. The seats' time for a spend rose by 37%, which is about what calling both reserves would add.
+
+**What was done about it.** None of these has been run on many machines yet.
+
+- A leader that is short of cores kept the lead, and a new one was judged while it cleared its backlog. 59406026 changes both.
+- The learner stayed with a source that had lost 58% of its cores, beside an idle one. It now [moves to a faster source](unattended-repair.md). Our first guess was a window too small for the round trip, but pages are pipelined.
+- Refusals last long after a stall. That is open, and resembles [the loss of throughput in a surge](an-on-sale-on-real-processes.md).
+
+Next time, read each machine's stolen time before the first case, and replace the worst.

@@ -87,3 +87,25 @@ These are from one machine of 32 Zen 3 cores, which lack IFMA, with the archive 
 **A narrow link gives the gain back.** In a simulation, a leader behind 4.5 MB/s carried 1,500 spends a second, at 2.9 to 3.6 KB each. Offered 1,800, it certified only 1,180 a second, at 4.3 KB each, and offered 15,000, only 880. Late steps presumably call the reserves, whose copies then take the link. The code before five seats carried 870 to 1,050 in such overloads.
 
 **Two checking seats frozen,** at f88ed55c and 90,000 a second for 15 s (`load frozen-seats`). The p99 went from 1,085 to 1,124 ms, from 1,293 to 1,946, and from 1,093 to 1,285. The aim is 30 ms more at most, so all three miss. Other tenants took least from the first, and most from the second.
+
+## After followers check on doubt, and leaner replicas and seats
+
+The same commands on such a machine, with a quieter host. Three runs alternated d23a4452 with 20210e04. [Two more runs at full size](the-target-on-many-machines.md) have their own tables.
+
+| | d23a4452 | 20210e04 | Medians | Aim |
+|---|---|---|--:|--:|
+| One shard: µs a spend | 193, 189, 186 | 122, 123, 123 | 0.65 | 0.65, then 0.5 |
+| Its p99, ms | 1,129, 1,096, 1,096 | 1,075, 1,075, 1,085 | | |
+| Its bytes between nodes | 7,512, 7,515, 7,525 | 4,107, 4,129, 4,114 | 0.55 | 0.55 |
+| Twelve shards: µs a spend | 330, 334, 324 | 246, 239, 241 | 0.73 | 0.70 |
+| Their p99, ms | 1,219, 1,229, 1,178 | 1,116, 1,114, 1,106 | | |
+
+Replicas now take 46 µs on one shard, seats 51 and gateways 27. [Checking on doubt](checking-on-doubt.md) and [what replicas and seats cost](what-replicas-and-seats-cost.md) give each change's gain alone.
+
+**What stands in the way of a half.** That is 95 µs, so 28 more must go. Five seats must each check every signature and witness, and they are now the largest share. No single item elsewhere is over a few per cent. Twelve shards cost twice what one does, as the number of small messages and syncs is unchanged.
+
+**The brief's stand-in is missed on these cores.** At f235dad6, 150,000 a second on 200M leaves certified 66,000 to 86,000, and d23a4452 55,000 to 91,000. Each run lasted 25 s from a start, while the archive made its first pass. It has not been repeated since.
+
+**Rounds of 250 ms,** in one run on a busy host, before followers checked on doubt: at 90,000 a second the p99 was 410 and 428 ms (aim 400), at 163 µs a spend. With one shard of four dead, the others' p99 was 696 ms as it died, and 397 after.
+
+**An on-sale.** With a core for the shard and its seats and one for the gateway, 3.3 times the capacity on streams certified 31% and 43% of it in the worst 10 s, in two runs. The servers' core was full throughout. Surges of single calls and of datagrams certified under 1% and 28% in the later run, but `bench` fell behind in both.
