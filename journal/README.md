@@ -100,7 +100,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Measurements
 
 - One machine: [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [what-the-fixes-cost](what-the-fixes-cost.md), [what-closing-the-losses-cost](what-closing-the-losses-cost.md).
-- The cost of a spend: [where-the-time-goes](where-the-time-goes.md), [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md), [replica-cycles](replica-cycles.md), [what-replicas-and-seats-cost](what-replicas-and-seats-cost.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md).
+- The cost of a spend: [where-the-time-goes](where-the-time-goes.md), [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md), [replica-cycles](replica-cycles.md), [what-replicas-and-seats-cost](what-replicas-and-seats-cost.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md), [its review](reviews/cheaper-replicas-and-seats.md).
 - Many machines: [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md).
 - The load generator: [bench](bench.md), [uneven-traffic](uneven-traffic.md), [bench-phones](bench-phones.md).
 

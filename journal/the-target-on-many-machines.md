@@ -85,7 +85,7 @@ The run was of 73ff7e01, once for each case, on 49 machines with gateways of six
 **What was done about it.** None of these has been run on many machines yet.
 
 - A leader that is short of cores kept the lead, and a new one was judged while it cleared its backlog. 59406026 changes both.
-- The learner stayed with a source that had lost 58% of its cores, beside an idle one. It now [moves to a faster source](unattended-repair.md). Our first guess was a window too small for the round trip, but pages are pipelined.
+- The learner stayed with a source that had lost 58% of its cores, beside an idle one. It now [moves to a faster source](large-copies.md). Our first guess was a window too small for the round trip, but pages are pipelined.
 - Refusals last long after a stall. That is open, and resembles [the loss of throughput in a surge](an-on-sale-on-real-processes.md).
 
 Next time, read each machine's stolen time before the first case, and replace the worst.
