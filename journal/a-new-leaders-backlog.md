@@ -1,6 +1,8 @@
 # A new leader's backlog, and a sick leader that stays
 
-**Decision.** A seat that lacks one inherited entry is sent all the later ones, and checks the oldest first. A new leader is not judged by its throughput for 4 s. A leader whose rounds hold a quarter less than usual is never excused as saturated. None of this has run on many machines.
+**Taken back.** The change below is commit 59406026, and is not in the product. On narrow links, sending all the inherited entries made the lead move again and again: `TestAMoveThatDidNotHelpIsNotRepeated` failed, and passed with that part alone undone. The other parts were only measured together with it, so they went too. The three faults stand. A next try should pace the inherited entries by the link.
+
+**The design.** A seat that lacks one inherited entry is sent all the later ones, and checks the oldest first. A new leader is not judged by its throughput for 4 s. A leader whose rounds hold a quarter less than usual is never excused as saturated. None of this has run on many machines.
 
 ## The problem
 

@@ -84,8 +84,20 @@ The run was of 73ff7e01, once for each case, on 49 machines with gateways of six
 
 **What was done about it.** None of these has been run on many machines yet.
 
-- A leader that is short of cores kept the lead, and a new one was judged while it cleared its backlog. 59406026 changes both.
+- A leader that is short of cores kept the lead, and a new one was judged while it cleared its backlog. [A change for both](a-new-leaders-backlog.md) broke a test of narrow links, and was taken back.
 - The learner stayed with a source that had lost 58% of its cores, beside an idle one. It now [moves to a faster source](large-copies.md). Our first guess was a window too small for the round trip, but pages are pipelined.
 - Refusals last long after a stall. That is open, and resembles [the loss of throughput in a surge](an-on-sale-on-real-processes.md).
 
 Next time, read each machine's stolen time before the first case, and replace the worst.
+
+### Beside it, on one machine
+
+These ran once each at fc91963d, on 32 Zen 3 cores, at 40,000 spends a second.
+
+| Step of `benchmarks/run` | Result | Mark |
+|---|---|---|
+| `repair`, on 200M leaves and a disturbed host | Ready 112 s after the decision, at a p99 of 1,226 ms. The two minutes of load ended just before that | 300 s and 1,300 ms: met |
+| `slow-agents`, three pairs | Agents of 10 ms added 41, 56 and 59 ms to the p99, and none was refused. Lookups' p99 rose from 34 ms to 134 | 100 ms: met |
+| `upgrade`, its first switch only | Rounds paused for 2.06 s. **The new gateways then refused 20,720 spends** as overloaded | None refused: missed |
+
+The simulation shows what may be the same fault: on one seed of eight, `nearly-full-outage-of-10-s` refuses 8% of its first seconds. At f235dad6 none of the eight did. Any small change moves that seed, as it passed with the smaller inbox for lookups that gained nothing else. A gateway's first window is the suspect, and this is not traced.

@@ -37,8 +37,10 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 			for _, n := range replicas {
 				u.setFault(n.Name, "slice.far-cut")
 			}
-			// The seats may prove the spend of that round. Then it is the next one that fails, unlogged.
+			// The seats may prove the spend of that round. Then it is the shard's next one that fails, in no round.
+			// That one is refused, or unknown if its time ends first.
 			var logged []int
+			proved := false
 			for n := 100; ; n++ {
 				if n > 120 {
 					t.Fatal("the shard goes on after a false cut")
@@ -46,9 +48,12 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 				source := u.spread(n)
 				spend := u.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(source), hash(1))
 				failed := spend.wait() != 0
-				if !strings.Contains(spend.Stdout.String(), "this request logged nothing") {
+				here := n%8/4 == int(shard)
+				tooLate := failed && here && proved
+				if !tooLate && !strings.Contains(spend.Stdout.String(), "this request logged nothing") {
 					logged = append(logged, source)
 				}
+				proved = proved || here
 				if failed {
 					break
 				}

@@ -75,3 +75,7 @@ One rule is looser. An accepted spend's proof is due three rounds and 2 s after 
 - A link that is full, the TypeScript SDK, S3, a hardware module, and splits or `recover` beside a learner.
 - Kernels for other processors than this one.
 - A short outage before its deadline turns an accepted spend's expiry into a note. Those notes were read: all were at 250 ms, in outages of 6 s or more.
+
+## On the last servers but one change
+
+Eleven more runs on c90f088d had 1.17M acceptances and 38 promotions, with no loss, fork or wrong answer. Only the undoing of 59406026 came later. Four runs broke a rule about time or refusals. In one, at rounds of 250 ms, 21 spends that were sent as their shard died ended *unknown*, and their proofs came up to 15 s late; that is not traced. The others came from starved cores, a stream that the test had cut, and a rule that is too strict.

@@ -11,7 +11,6 @@ type Controller struct {
 	limits Limits
 	round  time.Duration
 	gauges *Gauges
-	began  time.Duration
 
 	Screening Screening
 	bucket    bucket
@@ -35,7 +34,7 @@ func NewController(limits Limits, roundLength time.Duration, gauges *Gauges, now
 	limits.MinStep = cmp.Or(limits.MinStep, defaultMinStep)
 	limits.MaxSlice = cmp.Or(limits.MaxSlice, defaultMaxSlice)
 	c := &Controller{
-		began: now, limits: limits, round: roundLength, gauges: gauges,
+		limits: limits, round: roundLength, gauges: gauges,
 		window:   window{rate: max(firstRate, 2*gauges.throughput)},
 		schedule: schedule{hurry: true},
 	}

@@ -54,27 +54,10 @@ func (r *resent) take(id any, now time.Duration) bool {
 
 // resend gives a seat's checker the entries and parts that it lacks.
 func (p *Proposer) resend(seat int, m *wire.SliceNeed) {
-	p.resendEntries(seat, p.withInherited(m.Entries))
+	p.resendEntries(seat, m.Entries)
 	if s := p.find(m.From); s != nil {
 		p.resendParts(seat, s.outbox.sentFrom(m.From.Step))
 	}
-}
-
-// withInherited adds the later entries of earlier terms to some that a seat lacks. It lacks those too, as
-// after a restart. If it had to ask at each step, none would be in time, and the window would shrink to nothing.
-func (p *Proposer) withInherited(lacked []uint64) []uint64 {
-	if len(lacked) == 0 {
-		return nil
-	}
-	l := p.ledger
-	all := slices.Clone(lacked[:min(len(lacked), maxResent)])
-	for _, e := range l.Between(min(max(slices.Max(all), l.Span().Index), l.End()), l.End()) {
-		if e.At.Term >= p.term {
-			break
-		}
-		all = append(all, e.At.Index)
-	}
-	return all
 }
 
 // Rerouted follows a seat's giving this shard to another checker. That one is sent all that is not sealed.
