@@ -16,7 +16,7 @@
 //     neighbours, that link is the gateway's word, which matters only if the network has gone back. See [ForkError].
 //   - A request is retried, across gateways, until Options.Timeout. A spend is never
 //     reported Refused if one of its tries may have been logged, or an earlier request
-//     of the wallet's may be: see Options.Sent. docs/requests.md has the rules.
+//     of the wallet's may be: see Options.Sent. docs/reference/requests.md has the rules.
 //   - A spend is Expired only if no try of the wallet's can still get it logged.
 //   - A request is in flight at two gateways only if the first fell silent, or its
 //     answer is overdue. Slow rounds cause a second try for one request in 32.

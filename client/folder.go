@@ -22,7 +22,7 @@ import (
 // of one machine may share it, with the TypeScript SDK too. It grows by 83 bytes for each spend.
 //
 // Entries are lines in 16 files that are only appended to. So a batch of any size costs at most
-// 16 syncs, and Has reads a sixteenth of the record for a state. docs/requests.md has the layout.
+// 16 syncs, and Has reads a sixteenth of the record for a state. docs/reference/requests.md has the layout.
 type Folder string
 
 const (

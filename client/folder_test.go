@@ -23,7 +23,7 @@ func wantInFolder(t *testing.T, f Folder, states []proof.Hash, want ...bool) {
 	}
 }
 
-// The text is the layout that docs/requests.md gives, which the TypeScript SDK shares.
+// The text is the layout that docs/reference/requests.md gives, which the TypeScript SDK shares.
 func TestAFolderReadsPastTornLines(t *testing.T) {
 	f, states := Folder(t.TempDir()), []proof.Hash{{0xa1}, {0xa2}, {0xa3}, {0xa4}, {0xa5}}
 	line := func(sign string, state, call int) string {

@@ -1,6 +1,6 @@
 # Earlier figures
 
-The manual held these until [newer runs](../docs/performance.md) replaced them. Several cases have not been run since.
+The manual held these until [newer runs](../docs/reference/performance.md) replaced them. Several cases have not been run since.
 
 The figure that matters is the wait from a spend's scheduled send to its verified proof, under open-loop load. A refusal counts as an endless wait. The load is [`bench`'s default mix](../docs/bench.md), safety settings are the defaults, and no run had a wrong answer. Unless a section names its commit, the figures are from the fourth release, 87f357c, or earlier ones.
 
@@ -11,7 +11,7 @@ One virtual machine ran seven certifiers, three replicas, three gateways and `be
     keelstone up --dir net --leaves 200000000 --gateways 3 --memory-cap 2GiB --archive none
     GOMAXPROCS=16 keelstone bench --network net/network.json --rate 150000 --duration 40s --connections 4000
 
-That takes 60 GB of disk, and `up` is ready in about a minute. Each figure is one run of 15 to 40 s, and some needed the [fault controls](../docs/testing.md#fault-controls).
+That takes 60 GB of disk, and `up` is ready in about a minute. Each figure is one run of 15 to 40 s, and some needed the [fault controls](../docs/reference/testing.md#fault-controls).
 
 | Case | Leaves | p99 | Refused |
 |---|---|---|---|
@@ -125,7 +125,7 @@ Twelve virtual machines with 64 such cores ran four shards and `bench`, at 60,00
 |---|---|
 | A killed replica is ready, on the one machine at peak load | 7 to 10 s |
 | All three are killed, and proofs come again | 7 s |
-| A start with no [outline](../docs/storage.md#the-outline), which reads every leaf | 15 to 27 s |
+| A start with no [outline](../docs/design/storage.md#the-outline), which reads every leaf | 15 to 27 s |
 | Shard 0 loses every disk at 35,000 a second, and [`recover`](../docs/archive.md#recover-a-lost-shard) ends. Three new replicas read one S3 server | 213 s |
 
 A shard of 3M leaves is recovered in 31 to 35 s. A gateway or two certifiers are ready in 0.2 s. A backup of a follower ran at 58 MB/s, and added 16 ms to the p99.

@@ -8,7 +8,7 @@ All figures are from the 32-core Emerald Rapids machine while other work ran, wi
 
 ## The checker
 
-Its verifier was written from `docs/formats.md`, with the standard library and `filippo.io/edwards25519`. It agreed with the published spend, state, checkpoint and consistency vectors at the first run, and from a real history of 107,847 spends it rebuilt the certified root. So that page is enough to write a verifier from.
+Its verifier was written from `docs/reference/formats.md`, with the standard library and `filippo.io/edwards25519`. It agreed with the published spend, state, checkpoint and consistency vectors at the first run, and from a real history of 107,847 spends it rebuilt the certified root. So that page is enough to write a verifier from.
 
 **How to see a lost spend.** This was the one hard question. The plain check is "every accepted spend is in the tree at the end". It is nearly useless here: after a failover the gateway sends pending spends again, so a lost one is admitted afresh and certified a round later, well inside its deadline.
 

@@ -5,7 +5,7 @@ lost its links to healthy replicas. Its only bounds were two million pending req
 
 **Decision.** A pure controller gives a rate (`admission`): none until the gateway falls behind, and then the pace that it showed. Newcomers are refused at their first packet.
  Clients' work reaches the cores in turns (`usher.go`). The SDKs hold back from a
-gateway that says it is busy, and leave one that is slower than another. [The manual](../docs/api.md#busy-slow-and-silent-gateways) has the rules.
+gateway that says it is busy, and leave one that is slower than another. [The manual](../docs/reference/api.md#busy-slow-and-silent-gateways) has the rules.
 
 ## The first controller
 

@@ -8,7 +8,7 @@ That puts all the weight on one property: a position, once used, names the same 
 
 ## The decision
 
-The committee is the witness. It is already there, and rounds stop without it anyway. An entry is committed when five certifiers have synced a *mark* at or past it, and a term belongs to the *claim* that five have granted. Cuts stay at or below the mark. `docs/log.md` has the rules. The price is one more round trip and one more sync before *accepted*, and up to 200 small syncs a second at each certifier.
+The committee is the witness. It is already there, and rounds stop without it anyway. An entry is committed when five certifiers have synced a *mark* at or past it, and a term belongs to the *claim* that five have granted. Cuts stay at or below the mark. `docs/design/log.md` has the rules. The price is one more round trip and one more sync before *accepted*, and up to 200 small syncs a second at each certifier.
 
 We started from that plan, and changed these parts of it.
 

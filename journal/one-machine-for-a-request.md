@@ -7,7 +7,7 @@ interval, and 600 ms of quiet meant HTTPS. On a simulated link that was 84% full
 and 3,914 of 7,200 were never certified.
 
 **Decision.** One pure machine, in `internal/client/machine`, with traces that both SDKs pass.
-[The rules](../docs/requests.md) are in the docs.
+[The rules](../docs/reference/requests.md) are in the docs.
 
 ## What made one machine possible
 

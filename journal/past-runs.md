@@ -108,7 +108,7 @@ In order, under that load:
 6. `split --shard 1`, with power lost on a new replica as it started. Then `move --node aggregator-2-2`.
 
 Of 1,625,691 spends, 1,588,226 were certified, 15,441 lost to a rival, 1,124 expired, 19,841 were refused for want of a quorum and 1,059 stayed
-unknown. The [checker](../docs/testing.md) found no broken promise, with all 1,610,000 states and every round's leaf count read back.
+unknown. The [checker](../docs/reference/testing.md) found no broken promise, with all 1,610,000 states and every round's leaf count read back.
 
 ## The leaf store
 
@@ -243,7 +243,7 @@ Before gateways admitted by rate, one core took about 12,000 single HTTP/JSON sp
 
 ### 150,000 spends a second
 
-Two runs on one network, built with the [fault controls](../docs/testing.md#fault-controls), certified every spend.
+Two runs on one network, built with the [fault controls](../docs/reference/testing.md#fault-controls), certified every spend.
 
 | Leaves | Length | p50 | p99 | Longest | p99 in each minute, ms |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # 150,000 spends a second on one machine
 
-All runs are on one 32-core virtual machine (Intel Emerald Rapids, 2.3 GHz), with seven certifiers, three replicas, the gateways and `bench` on 4,000 streams. Most lasted 15 to 75 s and were made once. They guided the work; [performance](../docs/performance.md) has the figures to quote. This machine ended at p99 1,203 and 1,211 ms over ten minutes (8745c92, c868d14), and held 240,000/s at 1,695 ms. "Busy" means that other jobs were running too.
+All runs are on one 32-core virtual machine (Intel Emerald Rapids, 2.3 GHz), with seven certifiers, three replicas, the gateways and `bench` on 4,000 streams. Most lasted 15 to 75 s and were made once. They guided the work; [performance](../docs/reference/performance.md) has the figures to quote. This machine ended at p99 1,203 and 1,211 ms over ten minutes (8745c92, c868d14), and held 240,000/s at 1,695 ms. "Busy" means that other jobs were running too.
 
 ## The budget, on paper
 

@@ -1,7 +1,7 @@
 # Going to 64 machines
 
 **Decision.** Twelve shards for two billion leaves, with every certifier checking every slice. The figures are in
-[docs/scaling.md](../docs/scaling.md); this is what had to change to get them.
+[docs/reference/scaling.md](../docs/reference/scaling.md); this is what had to change to get them.
 
 ## Choosing the shape
 

@@ -4,7 +4,7 @@ Four spends in five come from a phone that connects once and leaves. Its TLS han
 rest of the spend, and one lost SYN cost the phone a second.
 
 **Decision.** A spend travels as one UDP datagram sealed with HPKE, and both SDKs use that by default.
-[docs/datagram.md](../docs/datagram.md) specifies it.
+[docs/reference/datagram.md](../docs/reference/datagram.md) specifies it.
 
 ## The comparison
 

@@ -4,7 +4,7 @@
 took 2 s to hang up. Hanging up sooner would cost a phone with a long round trip every connection that it made.
 
 **Decision.** Separate trying elsewhere from hanging up. The first can be quick, since being wrong costs one duplicate, which the
-leader joins to the original. The second stays at 2 s. The rule is in [docs/api.md](../docs/api.md#busy-slow-and-silent-gateways).
+leader joins to the original. The second stays at 2 s. The rule is in [docs/reference/api.md](../docs/reference/api.md#busy-slow-and-silent-gateways).
 
 ## What triggers a second try
 

@@ -35,7 +35,7 @@ point into it wherever they changed nothing. Only the sorted list of leaves is c
 
 Small steps share fewer paths. The extra cost is 32 B and two hashes for each bit of entropy in the steps' shares, so they halve the
 time to the close (1.9 bits) and are not equal (4.6 bits for a last step of the same size). Measured, five steps cost 18% more bytes and
-40% more hashing than one: [witness.md](../docs/witness.md).
+40% more hashing than one: [witness.md](../docs/reference/witness.md).
 
 ## Results
 
@@ -45,7 +45,7 @@ time to the close (1.9 bits) and are not equal (4.6 bits for a last step of the 
 | One Zen 5 machine, 200M leaves, 150,000/s; three runs each, alternately (3addbc9) | 1,116 to 1,132 ms | 1,029 to 1,037 ms |
 | The same, with certification at 1.5 s | 2,514 ms | 2,565 ms |
 | The same, offered 600,000/s | 263,000, 265,000 and 207,000/s certified | 234,000, 247,000 and 250,000/s |
-| 64 machines, 150,000/s as single calls | 1,362 ms | [1,080](../docs/scaling.md) |
+| 64 machines, 150,000/s as single calls | 1,362 ms | [1,080](../docs/reference/scaling.md) |
 | The same, 400,000/s | 1,659 ms | 1,080 |
 | A Zen 3 without AVX-512, offered 150,000/s, far past what it can do; three runs each, alternately (ed13c32) | 72,000, 81,000 and 86,000/s certified | 70,000, 80,000 and 82,000/s |
 | The same, on a noisier day (fdce556) | 63,000, 78,000 and 59,000/s | 61,000, 69,000 and 67,000/s |

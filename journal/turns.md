@@ -8,7 +8,7 @@ The hard case was a link that is limited in packets. On one of 6.4 C packets a s
 
 ## What was built
 
-A phone that can wait **knocks** before it sends its spend. It is told to come in, or gets a sealed ticket and a time to come back. The gateway keeps the last number given out and the head of the line. [The protocol](../docs/datagram.md#turns) is one datagram of 30 bytes in, and one of 35 out. The room takes about 0.3 µs for each, and allocates nothing.
+A phone that can wait **knocks** before it sends its spend. It is told to come in, or gets a sealed ticket and a time to come back. The gateway keeps the last number given out and the head of the line. [The protocol](../docs/reference/datagram.md#turns) is one datagram of 30 bytes in, and one of 35 out. The room takes about 0.3 µs for each, and allocates nothing.
 
 | Choice | Options | Why |
 |---|---|---|

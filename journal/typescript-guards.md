@@ -1,6 +1,6 @@
 # The TypeScript SDK's record, confirmations and held round
 
-The rules are the Go client's, and `docs/requests.md` states them. This entry has the choices that are particular to TypeScript.
+The rules are the Go client's, and `docs/reference/requests.md` states them. This entry has the choices that are particular to TypeScript.
 
 ## One nonce for a burst
 

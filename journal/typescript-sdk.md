@@ -1,10 +1,10 @@
 # A second verifier, and the TypeScript client around it
 
-**The problem.** A format with one implementation is whatever that implementation does. Wallet makers will write their own verifiers from `docs/formats.md`, and two verifiers that disagree are a way to show a merchant one answer and an auditor another.
+**The problem.** A format with one implementation is whatever that implementation does. Wallet makers will write their own verifiers from `docs/reference/formats.md`, and two verifiers that disagree are a way to show a merchant one answer and an auditor another.
 
 ## Writing it from the page alone
 
-The verifier in `sdk/ts/src/verify` was written from `docs/formats.md`, without opening the Go package `proof`. The client was not held to that: `docs/api.md` did not exist yet, so it follows the `.proto` and, on purpose, the Go client's outcome rules. Read afterwards, `docs/api.md` agreed with both.
+The verifier in `sdk/ts/src/verify` was written from `docs/reference/formats.md`, without opening the Go package `proof`. The client was not held to that: `docs/reference/api.md` did not exist yet, so it follows the `.proto` and, on purpose, the Go client's outcome rules. Read afterwards, `docs/reference/api.md` agreed with both.
 
 It passed all 117 vectors on its first run. One step is deliberately not the page's: the sides of a history path come from walking RFC 6962's tree, not from the bit formula, so the two check each other. It uses bigints there, as JavaScript's shifts wrap at 32 bits, which 50 ms rounds reach in seven years.
 

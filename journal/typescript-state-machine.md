@@ -4,7 +4,7 @@
 pings for a gateway that had never spoken, and the datagram's own search over gateways. Each had its own timers, and the
 first and last each kept their own idea of whether a spend may have been logged. Eight files imported each other in a circle.
 
-**Decision.** Port the Go client's [state machine](../docs/requests.md) rule for rule, and hold both to the same traces.
+**Decision.** Port the Go client's [state machine](../docs/reference/requests.md) rule for rule, and hold both to the same traces.
 
 | Folder | Job |
 |---|---|

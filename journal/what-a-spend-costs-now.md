@@ -1,6 +1,6 @@
 # What a spend costs now
 
-**The problem.** Timed batches, quiet links, cheaper checks and cheaper datagrams were each measured on four crowded cores, at low rates. The aims are for a whole machine. So e8a3555 was run against 90694c0 on 32 idle Zen 5 cores with IFMA, alternately, on a real disk with the archive on. Each cost is over 10 s, after 8 s of load. The commands are in `docs/performance.md`.
+**The problem.** Timed batches, quiet links, cheaper checks and cheaper datagrams were each measured on four crowded cores, at low rates. The aims are for a whole machine. So e8a3555 was run against 90694c0 on 32 idle Zen 5 cores with IFMA, alternately, on a real disk with the archive on. Each cost is over 10 s, after 8 s of load. The commands are in `docs/reference/performance.md`.
 
 | Servers' time | 90694c0 | e8a3555 | Ratios | Aim |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 // Package proof defines Keelstone's public formats and verifies them: spends,
 // the state tree's hashes, round headers, certificates, state proofs,
 // confirmations, consistency proofs, proof files and bundles. It imports nothing from the
-// servers. docs/formats.md gives every byte layout.
+// servers. docs/reference/formats.md gives every byte layout.
 //
 // Trust starts at a [Network], read from network.json. A [Verifier] checks a
 // [Checkpoint] against the committee and returns a [Certified] round, which

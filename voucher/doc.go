@@ -1,5 +1,5 @@
 // Package voucher is for wallets, tills and issuers. docs/vouchers.md is its guide, and
-// docs/voucher-format.md gives every byte.
+// docs/reference/voucher-format.md gives every byte.
 //
 //	sale, err := till.Invoice(ctx, price)                // the till shows sale.Invoice()
 //	invoice, err := voucher.ParseInvoice(shown)          // the phone shows invoice.Price()

@@ -1,4 +1,4 @@
-// Run repeats the measurements of docs/performance.md. It starts a local
+// Run repeats the measurements of docs/reference/performance.md. It starts a local
 // network with "keelstone up", takes the named steps on it in order, prints a
 // line for each figure, and deletes the network.
 //

@@ -1,5 +1,5 @@
 // Package datagram carries one spend or lookup to a gateway, and its answer
-// back, in sealed UDP datagrams. docs/datagram.md specifies the protocol.
+// back, in sealed UDP datagrams. docs/reference/datagram.md specifies the protocol.
 //
 // This package has what both ends share, which is the messages (format.go,
 // parts.go, final.go, turn.go), the gateway's signed key (announcement.go) and the sealing

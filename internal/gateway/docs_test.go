@@ -23,7 +23,7 @@ func TestDocumentedCurlCalls(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	page, err := os.ReadFile("../../docs/api.md")
+	page, err := os.ReadFile("../../docs/reference/api.md")
 	examples := example.FindAllStringSubmatch(string(page), -1)
 	if err != nil || len(examples) == 0 || len(examples) != strings.Count(string(page), "\ncurl ") {
 		t.Fatalf("found %d examples, and each curl call must be one: %v", len(examples), err)

@@ -7,7 +7,7 @@
 **Cause.** *Expired* needs a proof that the state is unspent at the deadline, and only the shard could make one. A spend that had been
 certified lacked its proof in the same way.
 
-**Fix.** The leader sends an absence proof ahead of each acceptance, and [the seats carry it](../../docs/certification.md#proofs-while-a-shard-is-down)
+**Fix.** The leader sends an absence proof ahead of each acceptance, and [the seats carry it](../../docs/design/certification.md#proofs-while-a-shard-is-down)
 through the witnesses of the later rounds. What comes out is an ordinary state proof. So neither client changes, and *expired* rests on the
 same checks as before: a certified spend has no such proof. `keelstone spend` now says *expired* in the first case.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Two certifiers were down, and a third's disk filled up for 45 s. No shard was down, but rounds went on after 20 s, and accepted spends expired.
 
-**Cause.** A seat charges a [hold](../../docs/certification.md#the-hold) to the shard unless it knows that it cannot attest. It knew that of a sync that hangs, but not of a disk with no room, where no write is begun.
+**Cause.** A seat charges a [hold](../../docs/design/certification.md#the-hold) to the shard unless it knows that it cannot attest. It knew that of a sync that hangs, but not of a disk with no room, where no write is begun.
 
 **Fix.** A checker is also stalled if it has no room for the shard's spends and under 256 MiB free, or a write has just found the disk full. A voter's own disk counts only if it checks for itself.
 

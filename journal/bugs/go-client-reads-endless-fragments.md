@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** Until then the fragments count as signs of life, as all bytes do, since a message may take seconds to cross a full link. That gives a liar nothing new: it can send heartbeats, and a request [stops relying on its gateway](../../docs/requests.md) whatever that says.
+**Left.** Until then the fragments count as signs of life, as all bytes do, since a message may take seconds to cross a full link. That gives a liar nothing new: it can send heartbeats, and a request [stops relying on its gateway](../../docs/reference/requests.md) whatever that says.

@@ -6,7 +6,7 @@
 
 **Cause.** A deadline is ten rounds past the one that the leader has applied. Admission went by how many verified rounds were not yet applied, but this leader was late to verify them too. Its log showed a lag of 0 while up to 26 later rounds were sealed, so it gave deadlines that had passed.
 
-**Fix.** A leader refuses a new spend as *overloaded* unless its deadline is over three rounds past the newest that the agenda calls sealed. That leaves time for the [dues](../../docs/certification.md#the-hold) to reach the certifiers.
+**Fix.** A leader refuses a new spend as *overloaded* unless its deadline is over three rounds past the newest that the agenda calls sealed. That leaves time for the [dues](../../docs/design/certification.md#the-hold) to reach the certifiers.
 
 **Test.** `TestALeaderThatIsTooFarBehindRefusesSpendsThatWouldExpire`. On real processes, two runs of the first case had none of 800 expire, and 631 and 656 refused. Before, one had 20 expire and 671 refused.
 

@@ -15,7 +15,7 @@ told rivals apart. The test ran `bench` with no seed, and one draw in forty has 
 **Tests.** `TestARivalDoesNotMakeARefusedSpendUnknown` and its TypeScript twin. The end-to-end test now also plays the seed that failed.
 
 **The test was wrong too.** One draw in thirty sends a spend a second time within the second. The first request then ends while the second
-may yet be accepted, so *unknown* is the true answer, as `docs/requests.md` says. The unseeded run now allows one *unknown* for each such
+may yet be accepted, so *unknown* is the true answer, as `docs/reference/requests.md` says. The unseeded run now allows one *unknown* for each such
 retry, and still none otherwise.
 
 **Cost.** One more map entry for each request under way.

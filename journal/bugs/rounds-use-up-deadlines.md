@@ -6,7 +6,7 @@
 
 **Cause.** A deadline is a round, and a round needed only one shard's offer. An idle shard's is empty and needs no attestation. So rounds went on whether or not a live shard could take part.
 
-**Fix.** The [hold](../../docs/certification.md#the-hold). A leader sends its dues with each mark, a certifier refuses a round that falls short of one, and the sequencer waits. Deadlines still count every round, so no client changes. Three more things were needed, each of which would have left the round waiting in vain:
+**Fix.** The [hold](../../docs/design/certification.md#the-hold). A leader sends its dues with each mark, a certifier refuses a round that falls short of one, and the sequencer waits. Deadlines still count every round, so no client changes. Three more things were needed, each of which would have left the round waiting in vain:
 
 - A slice ends at a split and at 450,000 spends, so what lies before either is due a round earlier.
 - A slice that was finished before a due entry was marked is built again.

@@ -2,7 +2,7 @@
 
 **Found by** the core's tester (a model).
 
-**How it showed.** Three seats' checkers were down, so a round was [held](../../docs/certification.md#the-hold). After 30 s one of those seats' certifiers was restarted. The round was certified, and a live shard's accepted spends expired. So they did when a dead certifier came back before its checker, and could when every node was restarted.
+**How it showed.** Three seats' checkers were down, so a round was [held](../../docs/design/certification.md#the-hold). After 30 s one of those seats' certifiers was restarted. The round was certified, and a live shard's accepted spends expired. So they did when a dead certifier came back before its checker, and could when every node was restarted.
 
 **Cause.** There were two.
 

@@ -1,6 +1,6 @@
 # A newcomer follows a spend and a recovery
 
-A model that had not seen the code followed one spend, and one recovery of a lost shard, from `docs/architecture.md`. It read each named package's comment and its list of functions, and searched
+A model that had not seen the code followed one spend, and one recovery of a lost shard, from `docs/design/architecture.md`. It read each named package's comment and its list of functions, and searched
 for the links between them. It read the replica's wiring and the loader whole, and most of the `recover` command. It did not read the Go client. It had also seen an earlier review's complaints about names, so those
 are not its own findings.
 

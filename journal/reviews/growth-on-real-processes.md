@@ -7,7 +7,7 @@ Someone who wrote none of these changes followed the manual, recorded what clien
 Most networks had 80 to 150 spends a second, with rivals, retries and lookups. Their data was on tmpfs. Up to four ran at once on three to eight cores of a busy machine, so times are upper bounds.
 
 - A script outside the repository ran the manual's commands, and failed nodes by signals and fault controls. `bench --history` sent half of its requests on streams, a quarter as calls, and a quarter from phones. The next release was the build `nextrelease`.
-- The promise checker judged each record. So did a second judge, with a verifier written from [the formats](../../docs/formats.md). It reads every state back at the end. It requires one binding for each, the same as was answered, an outcome for each accepted spend, no stale *unspent*, one chain of rounds, and that nothing called *refused* or *expired* is spent. It caught all seven lines that were falsified in one record.
+- The promise checker judged each record. So did a second judge, with a verifier written from [the formats](../../docs/reference/formats.md). It reads every state back at the end. It requires one binding for each, the same as was answered, an outcome for each accepted spend, no stale *unspent*, one chain of rounds, and that nothing called *refused* or *expired* is spent. It caught all seven lines that were falsified in one record.
 - `test/faults` ran too, with wallets and tills, on seeds from 91001.
 
 ## The record

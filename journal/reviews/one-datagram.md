@@ -47,7 +47,7 @@ Such a phone asks again, and the pace takes that for a full link. To measure it,
 
 The first guess, from the shorter run, was that a tenth of such phones holds the pace down for good. It does so only until the pace has forgotten the seconds with no loss, which takes half a minute. By the pace's rule, the lasting limit is about 22%. Above it, everybody's median is 280 ms longer, and the others' p99 does not move.
 
-This is left as it is. Ignoring repeats for large datagrams would blind the pace, since from 20 million leaves most proofs are large. The likely way to reach that share is a firewall at the gateway's own site that drops fragments, and `docs/datagram.md` now names it.
+This is left as it is. Ignoring repeats for large datagrams would blind the pace, since from 20 million leaves most proofs are large. The likely way to reach that share is a firewall at the gateway's own site that drops fragments, and `docs/reference/datagram.md` now names it.
 
 ## What held
 

@@ -4,7 +4,7 @@ The reviewer is a model that wrote none of the code under review. It read commit
 
 ## Safety
 
-It found no way to make an honest certifier hold a slice with wrong roots or a wrong count of leaves. [The witness page](../../docs/witness.md) has the argument. It found no wrong proof after `Extend`.
+It found no way to make an honest certifier hold a slice with wrong roots or a wrong count of leaves. [The witness page](../../docs/reference/witness.md) has the argument. It found no wrong proof after `Extend`.
 
 | Check | Result |
 |---|---|

@@ -32,7 +32,7 @@
 //   - a bucket whose count and earlier leaves together exceed the capacity;
 //   - a step after the one that was called the last, whose leaves it has not kept.
 //
-// docs/witness.md has the audit's pages.
+// docs/reference/witness.md has the audit's pages.
 //
 // # Why a witness cannot lie
 //

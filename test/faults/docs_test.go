@@ -51,10 +51,10 @@ func TestTheGuaranteesNameTestsThatExist(t *testing.T) {
 }
 
 func TestEveryFaultControlIsDocumented(t *testing.T) {
-	documented := matches(t, "docs/testing.md", "`([a-z.-]+)`")
+	documented := matches(t, "docs/reference/testing.md", "`([a-z.-]+)`")
 	for _, control := range matches(t, ".go", `fault\.(?:Point|Active|Delay)\("([a-z.-]+)"\)`) {
 		if !slices.Contains(documented, control) {
-			t.Errorf("docs/testing.md does not list %s", control)
+			t.Errorf("docs/reference/testing.md does not list %s", control)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Command faults breaks local networks of real processes under load, and has
-// the promise checker judge what their clients saw. docs/testing.md describes it.
+// the promise checker judge what their clients saw. docs/reference/testing.md describes it.
 //
 // A run is a number of episodes. Each has a fresh network, one bench and a hand
 // of scenarios from a seeded shuffle. After every scenario the network is healed

@@ -1,6 +1,6 @@
 // Package promises tests what clients sent and got back against Keelstone's
 // promises. It shares no code with the product: its verifier is written from
-// docs/formats.md, and its gateway client from the .proto file.
+// docs/reference/formats.md, and its gateway client from the .proto file.
 //
 // A Checker reads any number of histories (docs/bench.md) as one record, in one
 // pass. It keeps about 170 bytes for each state, and a request only while that

@@ -1,7 +1,7 @@
 package promises
 
 // The checker ties every round to the newest, so it never has to judge one that
-// comes alone. The rules for that are written out here from docs/formats.md, as
+// comes alone. The rules for that are written out here from docs/reference/formats.md, as
 // a third reading of the vectors.
 
 import (

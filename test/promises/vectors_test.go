@@ -35,7 +35,7 @@ func readVectors[V any](t *testing.T, file string) (vectors []V) {
 	return vectors
 }
 
-// TestTheVerifierAgreesWithThePublishedVectors also shows that docs/formats.md is enough to write one from.
+// TestTheVerifierAgreesWithThePublishedVectors also shows that docs/reference/formats.md is enough to write one from.
 func TestTheVerifierAgreesWithThePublishedVectors(t *testing.T) {
 	network, err := LoadNetwork("../vectors/network.json")
 	if err != nil {

@@ -96,7 +96,7 @@ func (n *Node) status() nodeStatus {
 	return nodeStatus{}
 }
 
-// Fault is a setting of a fault control. docs/testing.md lists the controls.
+// Fault is a setting of a fault control. docs/reference/testing.md lists the controls.
 type Fault struct {
 	Times    int    `json:"times,omitempty"` // 0 is until it is cleared
 	Duration string `json:"duration,omitempty"`

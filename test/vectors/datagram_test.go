@@ -26,7 +26,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// datagramFile is datagram.json, which docs/datagram.md describes. Its keys and
+// datagramFile is datagram.json, which docs/reference/datagram.md describes. Its keys and
 // nonces are random, so unlike the other files it is only read, not compared.
 type datagramFile struct {
 	CA            string             `json:"ca"`

@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// turnsFile is turns.json, which docs/datagram.md describes.
+// turnsFile is turns.json, which docs/reference/datagram.md describes.
 type turnsFile struct {
 	ID       proof.HexBytes `json:"id"`
 	Ticket   proof.HexBytes `json:"ticket"`

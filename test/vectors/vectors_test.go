@@ -1,5 +1,5 @@
 // Package vectors holds the test vectors that every verifier must pass.
-// docs/formats.md describes the files. Each case is valid or not by the way
+// docs/reference/formats.md describes the files. Each case is valid or not by the way
 // that it was built, never by asking the verifier.
 //
 //	go test ./test/vectors -update

@@ -14,7 +14,7 @@
 //	waits.go    every wait
 //	client.go   what outlives a request, with budget.go, throttle.go, pace.go and sent.go
 //
-// docs/requests.md gives the rules, and test/vectors/requests.json their traces.
+// docs/reference/requests.md gives the rules, and test/vectors/requests.json their traces.
 package machine
 
 import (

@@ -19,7 +19,7 @@ const tracesPath = "../../../test/vectors/requests.json"
 
 var update = flag.Bool("update", false, "record what the machine does as the traces' right results")
 
-// traces is the file, which docs/requests.md describes.
+// traces is the file, which docs/reference/requests.md describes.
 type traces struct {
 	Version int     `json:"version"`
 	Traces  []trace `json:"traces"`

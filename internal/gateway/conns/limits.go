@@ -6,7 +6,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 )
 
-// Bounds on connections. docs/api.md lists them for clients.
+// Bounds on connections. docs/reference/api.md lists them for clients.
 const (
 	maxUnowned         = access.MaxConnections / 8 // connections that no token owns
 	maxConnectionCalls = 1024                      // at once, on one HTTP/2 connection

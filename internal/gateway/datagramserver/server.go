@@ -1,5 +1,5 @@
 // Package datagramserver is the gateway's side of the sealed datagram, which
-// docs/datagram.md specifies.
+// docs/reference/datagram.md specifies.
 //
 // Readers take turns at the socket (reader.go). Each answers what is cheap to
 // answer (greet.go), and opens the rest. An opened request becomes an exchange (exchange.go),

@@ -37,7 +37,7 @@ const (
 	HealthPath = "/health"
 )
 
-// Bounds on a request. docs/api.md lists them for clients.
+// Bounds on a request. docs/reference/api.md lists them for clients.
 const (
 	maxHeaders     = 100
 	maxLargeBodies = 16 // being read for one caller

@@ -17,7 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/runqueue"
 )
 
-// Bounds on streams. docs/api.md lists them for clients.
+// Bounds on streams. docs/reference/api.md lists them for clients.
 const (
 	maxStreamPending = 1 << 15 // requests without a final answer
 

@@ -1,5 +1,5 @@
 // Package turns is a gateway's waiting room. A phone that can wait knocks before it sends its spend,
-// and is told to come in, or is given a numbered ticket and a time to come back. docs/datagram.md has the protocol.
+// and is told to come in, or is given a numbered ticket and a time to come back. docs/reference/datagram.md has the protocol.
 //
 // The line (line.go) is two counters: the last number given out, and the head, up to which numbers are called. The head moves
 // at the pace that the gateway has room for, and faster by the share of holders who do not come (attendance.go).

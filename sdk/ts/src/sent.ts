@@ -1,4 +1,4 @@
-// The folder that Go's client keeps too: see docs/requests.md. This file needs Node.
+// The folder that Go's client keeps too: see docs/reference/requests.md. This file needs Node.
 
 import { type FileHandle, lstat, mkdir, open, readFile, writeFile } from "node:fs/promises";
 import { join, resolve } from "node:path";

@@ -1,4 +1,4 @@
-// The state machine against the traces that Go's follows too. docs/requests.md describes the file.
+// The state machine against the traces that Go's follows too. docs/reference/requests.md describes the file.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

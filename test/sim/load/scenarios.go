@@ -20,7 +20,7 @@ const (
 	peak       = 150_000
 )
 
-// oneMachine is that of docs/performance.md, less the cores that bench takes, and those that its host does.
+// oneMachine is that of docs/reference/performance.md, less the cores that bench takes, and those that its host does.
 var oneMachine = Layout{SharedCores: 22, Impatient: 0.2}
 
 // Scenarios lists them all.

@@ -1,4 +1,4 @@
-// The Knock and the Turn of docs/datagram.md. A browser sends the same bytes by HTTPS.
+// The Knock and the Turn of docs/reference/datagram.md. A browser sends the same bytes by HTTPS.
 
 import { integer, join } from "../verify/bytes.js";
 

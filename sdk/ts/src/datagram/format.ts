@@ -1,4 +1,4 @@
-// The messages and the sealing of docs/datagram.md. This folder needs Node.
+// The messages and the sealing of docs/reference/datagram.md. This folder needs Node.
 
 import { createDecipheriv } from "node:crypto";
 import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke/core";

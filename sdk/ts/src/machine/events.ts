@@ -1,4 +1,4 @@
-// This folder decides what a spend or a lookup does next, by the rules of docs/requests.md. Events go in, and actions
+// This folder decides what a spend or a lookup does next, by the rules of docs/reference/requests.md. Events go in, and actions
 // and one time to wake come out. It has no clock, socket or randomness of its own, and it verifies nothing.
 // It mirrors Go's internal/client/machine, and both follow test/vectors/requests.json. Times are in milliseconds.
 

@@ -10,7 +10,7 @@ import (
 // Scale is how many real spends one simulated spend stands for.
 const Scale = 128
 
-// What each costs on the machine of docs/performance.md. With the costs of messages, they give
+// What each costs on the machine of docs/reference/performance.md. With the costs of messages, they give
 // the cores that it measured at 150,000 a second: 4 for a leader, 1.3 for a follower and 0.8 for a certifier.
 const (
 	Signature = 3000 * time.Nanosecond
