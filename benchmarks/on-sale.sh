@@ -1,13 +1,16 @@
 #!/usr/bin/env bash
 # Plays the cases of an on-sale side by side on 32 idle cores, and prints each figure beside its mark.
 #
-#	benchmarks/on-sale.sh surges|crowds FOLDER [flags for benchmarks/run]
+#	benchmarks/on-sale.sh streams|singles|crowds FOLDER [flags for benchmarks/run]
 #
 # The servers get few cores, so that bench can offer several times their capacity. A call or a phone costs bench
-# more than it does a gateway, so in those cases the gateway shares the servers' core.
-# It first measures its own capacity. A pass takes about five minutes, and leaves each case's seconds in FOLDER.
+# more than it does a gateway, and a fifth of the refused ask again each second. So in those cases all the
+# servers share one core, and bench gets fifteen. A case in which it still falls behind is marked VOID.
+#
+# Each case first finds its capacity: the highest rate that is carried for a minute.
+# A pass takes about ten minutes, and leaves each case's seconds in FOLDER.
 set -euo pipefail
-pass=${1:?name surges or crowds}
+pass=${1:?name streams, singles or crowds}
 out=$(realpath -m "${2:?name a folder for the results}")
 shift 2
 flags=("$@")
@@ -26,21 +29,23 @@ lane() {
 }
 
 case $pass in
-surges)
-	lane streams 0 1 2-4 8000 1m -cases '^sale-streams' overload
-	lane 10x 5 6 7-13 8000 1m -cases '^sale-10x' overload
-	lane calls 14 "" 15-22 8000 1m -cases '^sale-calls' overload
-	lane datagrams 23 "" 24-31 16000 1m -cases '^sale-datagrams' overload
-	;;
-crowds)
-	lane on-sale 0 "" 1-7 16000 30s on-sale
-	lane narrow 8 "" 9-16 16000 30s on-sale-narrow
+streams)
+	lane streams 0 1 2-5 8000 1m -cases '^sale-streams' overload
+	lane 10x 6 7 8-16 8000 1m -cases '^sale-10x' overload
 	lane outage 17 18 19-20 8000 1m -cases '^outage-of-10s' overload
 	lane shard 21-23 24 25-26 16000 1m -cases '^outage-of-a-shard' overload
 	lane floods 27 28 29-31 8000 1m -cases '^flood-' overload
 	;;
+singles)
+	lane calls 0 "" 1-15 8000 1m -cases '^sale-calls' overload
+	lane datagrams 16 "" 17-31 16000 1m -cases '^sale-datagrams' overload
+	;;
+crowds)
+	lane on-sale 0 "" 1-15 16000 1m on-sale
+	lane narrow 16 "" 17-31 16000 1m on-sale-narrow
+	;;
 *)
-	echo "the pass is surges or crowds" >&2
+	echo "the pass is streams, singles or crowds" >&2
 	exit 2
 	;;
 esac

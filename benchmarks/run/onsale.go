@@ -87,6 +87,7 @@ func (c sale) judge(s *stage, crowd *trial, everyday *figures) {
 	fmt.Printf("  for each phone, %.2f knocks and %.2f repeats; out of order by %s; %s; bench's send lag p99 %s ms\n",
 		float64(phones.Repeats.Knocks)/float64(phones.Offered), phones.RepeatsPerRequest, percentiles(turns.OutOfOrder), crowd.cores, milliseconds(crowd.SendLag.P99))
 	fmt.Printf("  terminals and everyday phones: %s; %s; lookups: %s\n", outcomes(everyday.Counts), percentiles(everyday.Waits), outcomes(everyday.Lookups.Counts))
+	s.voidIfBehind(s.name, &crowd.figures)
 	served := float64(phones.Certified + phones.Conflicts)
 	s.atMost("phones that were not served", float64(phones.Offered)-served, 0)
 	s.atMost("seconds until the last proof", turns.LastProof, c.lengths*s.duration.Seconds())

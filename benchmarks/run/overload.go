@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"regexp"
 	"slices"
@@ -29,8 +28,6 @@ const (
 	lagMs = 250
 	// recovery is how many seconds after that the network must be calm again.
 	recovery = 5
-	// A load is carried if it gets all its proofs for rungSeconds, with a p99 a second above the round and its certification.
-	rungSeconds, carriedMs = 10, 3500
 )
 
 // overloadCase is one kind of trouble.
@@ -125,34 +122,6 @@ func (s *stage) afresh(ctx context.Context, do func() error) error {
 	return errors.Join(do(), widen(), s.checkAlive())
 }
 
-// measureCapacity finds the highest rate that an idle network carries, to within a tenth.
-func (s *stage) measureCapacity(ctx context.Context) (float64, error) {
-	const stride, precision = 1.4, 1.1
-	carried, tooMuch := 0.0, math.Inf(1)
-	for rate := float64(s.rate) * s.carrier.share; tooMuch > precision*carried; {
-		var t *trial
-		err := s.afresh(ctx, func() (err error) {
-			t, err = s.offer(ctx, rate, rungSeconds, nil)
-			return err
-		})
-		if err != nil {
-			return 0, err
-		}
-		fmt.Printf("  %s at %.0f/s: %s; %s\n", s.carrier.name, rate, t.waits(), t.cores)
-		if t.Certified+t.Conflicts == t.Offered && *t.P99 <= carriedMs {
-			carried = rate
-		} else {
-			tooMuch = rate
-		}
-		rate = min(max(math.Sqrt(carried*tooMuch), rate/stride), rate*stride)
-		if rate < 100 {
-			return 0, errors.New("the network does not carry 100 spends a second")
-		}
-	}
-	fmt.Printf("capacity C by %s: %.0f spends/s\n", s.carrier.name, carried)
-	return carried, nil
-}
-
 // offer runs a load by the case's carrier.
 func (s *stage) offer(ctx context.Context, rate float64, length int, during faults, flags ...string) (*trial, error) {
 	flags = slices.Concat(impatient, s.carrier.flags, flags, []string{"--duration", seconds(length).String(), "--timeout", seconds(retrySeconds).String(), "--record"})
@@ -179,15 +148,20 @@ func (s *stage) trouble(ctx context.Context, share float64, length int, spell fu
 	}
 	fmt.Printf("%s, from %.0f/s: %s; %d moves of the lead; shed %v\n", s.name, share*s.capacity, outcomes(t.Counts), len(t.leads), s.shed())
 	fmt.Printf("  %s; bench's send lag p99 %s ms\n", t.cores, milliseconds(t.SendLag.P99))
-	if lag := t.SendLag.P99; lag == nil || *lag > lagMs || t.Unsent > 0 {
-		fmt.Printf("  VOID   %s: bench fell behind, so give it more cores or the servers fewer\n", s.name)
-		*s.missed++
-	}
+	s.voidIfBehind(s.name, &t.figures)
 	for i, p := range t.Seconds[:min(len(servers), len(t.Seconds))] {
 		fmt.Printf("  %3d s: %s, %d held back; longest %s ms; %d proofs; refusals %s ms; %s\n", i, outcomes(p.Counts), p.Withheld,
 			milliseconds(p.Longest), p.Proofs, milliseconds(p.RefusalWait.P99), servers[i])
 	}
 	return t, nil
+}
+
+// voidIfBehind marks a load that bench could not send in time, as it says nothing of the servers.
+func (s *stage) voidIfBehind(what string, f *figures) {
+	if lag := f.SendLag.P99; lag == nil || *lag > lagMs || f.Unsent > 0 {
+		fmt.Printf("  VOID   %s: bench sent %s ms late at p99 and left %d unsent, so give it more cores or the servers fewer\n", what, milliseconds(lag), f.Unsent)
+		*s.missed++
+	}
 }
 
 // watchServers describes each second: the cores in use, and who was refusing.
