@@ -101,3 +101,13 @@ These ran once each at fc91963d, on 32 Zen 3 cores, at 40,000 spends a second.
 | `upgrade`, its first switch only | Rounds paused for 2.06 s. **The new gateways then refused 20,720 spends** as overloaded | None refused: missed |
 
 The simulation shows what may be the same fault: on one seed of eight, `nearly-full-outage-of-10-s` refuses 8% of its first seconds. At f235dad6 none of the eight did. Any small change moves that seed, as it passed with the smaller inbox for lookups that gained nothing else. A gateway's first window is the suspect, and this is not traced.
+
+## Fourth run: half a million a second, with an S3 archive
+
+One machine certifies about 150,000 spends a second, and the layout above 300,000. So only more machines can answer these:
+
+1. Do twelve shards, sixteen gateways and seats of eight cores certify 500,000 a second on streams, at a p99 of 1.5 s? If not, what gives way first?
+2. How does the wait change from 150,000 to 300,000 and 500,000 on the same machines?
+3. Does a real S3 server keep up, and what does archiving cost the replicas? No run of this protocol has had one.
+
+The tree has 480M leaves, as its size is not in question here. The layout is the least that the second run's cost of a spend allows, with each role at most two thirds busy.
