@@ -1,4 +1,4 @@
-// Package known reads list.csv, the one list of what is expected to fail. Tests ask it
+// Package known reads list.csv, the one list of open bugs and of the tests that they fail. Tests ask it
 // whether a miss is excused. With STRICT=1 in the environment none is.
 //
 // It imports nothing of the product, as the promise checker reads it too.
@@ -25,25 +25,43 @@ const (
 	Rule   Kind = "rule"
 )
 
-// Miss is one line of the list.
+// Miss is a test that is expected to fail.
 type Miss struct {
 	Kind         Kind
 	Name, Detail string
 	Seeds        []uint64
 }
 
+// Issue is an open bug, with the misses that show it.
+type Issue struct {
+	Symptom     string // its item in the README
+	Description string
+	Journal     string // a path from the repository's root, or empty
+	Untested    bool
+	Misses      []Miss
+}
+
 //go:embed list.csv
 var listText string
 
-var list = func() []Miss {
-	misses, err := parse(listText)
+// Issues are the open bugs.
+var Issues = func() []Issue {
+	issues, err := parse(listText)
 	if err != nil {
 		panic(fmt.Sprintf("test/known/list.csv: %v", err))
+	}
+	return issues
+}()
+
+var list = func() (misses []Miss) {
+	for _, issue := range Issues {
+		misses = append(misses, issue.Misses...)
 	}
 	return misses
 }()
 
-func parse(text string) (misses []Miss, err error) {
+// parse refuses a miss that follows no description, and a bug that has no test but does not say so.
+func parse(text string) (issues []Issue, err error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comment, reader.FieldsPerRecord = '#', 4
 	rows, err := reader.ReadAll()
@@ -51,20 +69,41 @@ func parse(text string) (misses []Miss, err error) {
 		return nil, err
 	}
 	for _, row := range rows {
-		m := Miss{Kind: Kind(row[0]), Name: row[1], Detail: row[2]}
-		if !slices.Contains([]Kind{Script, Test, Load, Rule}, m.Kind) {
-			return nil, fmt.Errorf("%s: there is no kind %q", m.Name, m.Kind)
+		if row[0] == "issue" || row[0] == "untested" {
+			issues = append(issues, Issue{Symptom: row[1], Description: row[2], Journal: row[3], Untested: row[0] == "untested"})
+			continue
 		}
-		for word := range strings.FieldsSeq(row[3]) {
-			seed, err := strconv.ParseUint(word, 10, 64)
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", m.Name, err)
-			}
-			m.Seeds = append(m.Seeds, seed)
+		m, err := parseMiss(row)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", row[1], err)
 		}
-		misses = append(misses, m)
+		if len(issues) == 0 {
+			return nil, fmt.Errorf("%s is the test of no issue", m.Name)
+		}
+		last := &issues[len(issues)-1]
+		last.Misses = append(last.Misses, m)
 	}
-	return misses, nil
+	for _, issue := range issues {
+		if issue.Description == "" || issue.Untested != (len(issue.Misses) == 0) {
+			return nil, fmt.Errorf(`%q: a bug needs a description, and starts with "untested" exactly if no test follows it`, issue.Description)
+		}
+	}
+	return issues, nil
+}
+
+func parseMiss(row []string) (Miss, error) {
+	m := Miss{Kind: Kind(row[0]), Name: row[1], Detail: row[2]}
+	if !slices.Contains([]Kind{Script, Test, Load, Rule}, m.Kind) {
+		return m, fmt.Errorf("there is no kind %q", m.Kind)
+	}
+	for word := range strings.FieldsSeq(row[3]) {
+		seed, err := strconv.ParseUint(word, 10, 64)
+		if err != nil {
+			return m, err
+		}
+		m.Seeds = append(m.Seeds, seed)
+	}
+	return m, nil
 }
 
 // Of returns the misses of one kind.

@@ -25,22 +25,20 @@ func read(t *testing.T, pattern string) (text string) {
 	return text
 }
 
+// Parsing has tied each expected failure to a described bug. This ties each bug to an item of the README.
 func TestTheListAndTheKnownIssuesAgree(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	var documented []string
-	for _, lastCell := range regexp.MustCompile(`(?m)\|[^|\n]*\|$`).FindAllString(issues, -1) {
-		for _, name := range regexp.MustCompile("`([^` ]+)`").FindAllStringSubmatch(lastCell, -1) { // a command has spaces
-			documented = append(documented, name[1])
+	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	var symptoms []string
+	for _, item := range regexp.MustCompile(`(?m)^- (?:\*\*(.+?)[.,:]?\*\*)?`).FindAllStringSubmatch(section, -1) {
+		symptom := strings.NewReplacer("*", "", "_", "").Replace(item[1])
+		symptoms = append(symptoms, symptom)
+		if !slices.ContainsFunc(Issues, func(i Issue) bool { return i.Symptom == symptom }) {
+			t.Errorf("the README has the known issue %q, but list.csv has no bug under it", symptom)
 		}
 	}
-	for _, m := range list {
-		if !slices.Contains(documented, m.Name) {
-			t.Errorf("%s is expected to fail, but the README gives it as the test of no issue", m.Name)
-		}
-	}
-	for _, name := range documented {
-		if !slices.ContainsFunc(list, func(m Miss) bool { return m.Name == name }) {
-			t.Errorf("the README says that %s fails, but list.csv does not", name)
+	for _, issue := range Issues {
+		if !slices.Contains(symptoms, issue.Symptom) {
+			t.Errorf("the README has no item %q, for: %s", issue.Symptom, issue.Description)
 		}
 	}
 }
@@ -91,10 +89,17 @@ func TestOnlyAListedTestIsExcusedAndNotWhenStrict(t *testing.T) {
 	}
 }
 
-func TestAMistypedLineIsRefused(t *testing.T) {
-	for _, line := range []string{"tset,TestA,client,", "load,surge,p99,one", "rule,lost"} {
-		if _, err := parse(line); err == nil {
-			t.Errorf("%q was read", line)
+func TestAMistypedListIsRefused(t *testing.T) {
+	const issue, test = "issue,Symptom,It fails.,\n", "test,TestA,client,\n"
+	if _, err := parse(issue + test + "untested,Symptom,It fails too.,\n"); err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{
+		issue + "tset,TestA,client,", issue + "load,surge,p99,one", issue + "rule,lost",
+		test, issue, "issue,Symptom,,\n" + test, "untested,Symptom,It fails.,\n" + test,
+	} {
+		if _, err := parse(text); err == nil {
+			t.Errorf("%q was read", text)
 		}
 	}
 }
