@@ -1,4 +1,4 @@
-// Package model searches every execution of small models of a design that is not built yet:
+// Package model searches every execution of small models of the design:
 // a chain of rosters that the seats certify, and generations in which wiped seats rejoin.
 // It runs none of the product's code. The rules, the bounds and all that is left out are in
 // journal/certified-rosters.md.
