@@ -35,8 +35,9 @@ for platform in $platforms; do
 	mkdir "$work/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} GOFLAGS='' go build -trimpath -buildvcs=true -o "$work/$name/keelstone" \
 		-ldflags "-s -w -X keelstone.example/keelstone/internal/sys/release.version=$version" ./cmd/keelstone
-	git ls-files -z README.md CHANGELOG.md docs deploy ':!deploy/release.sh' ':!deploy/Dockerfile*' |
+	git ls-files -z README.md CHANGELOG.md docs deploy ':!deploy/release.sh' ':!deploy/pages' ':!deploy/Dockerfile*' |
 		"$tar" -c --null -T - | "$tar" -x -C "$work/$name"
+	go run ./deploy/pages "$work/$name"
 	"$tar" -c -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \
 		--mtime="@$(git log -1 --format=%ct)" "$name" | gzip -9n >"$out/$name.tar.gz"
 	archives+=("$name.tar.gz")
