@@ -148,5 +148,5 @@ var gatewayRules = []bug{
 		by(gatewayFolder, "TestAWindowGrowsOnlyWhileItIsFull"),
 	without("dispatch-asks-another-replica", "internal/gateway/dispatch/inquiry.go", `!m.Behind ||`, `true ||`).
 		by("internal/gateway", "TestAFollowerThatHasStoppedReadingItsLogIsNotTheLastToBeAsked"),
-	without("client-throttle", "internal/client/machine/throttle.go", `held = t.paid > 0 &&`, `held = false &&`).under("gateway-surge-4x"),
+	without("client-throttle", "internal/client/machine/throttle.go", `return t.paid > 0 &&`, `return false &&`).under("gateway-surge-4x"),
 }

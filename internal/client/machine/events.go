@@ -11,6 +11,7 @@
 //	expiry.go   the lookup that confirms an expiry
 //	next.go     the choice of the next try, or of the end
 //	line.go     the wait for a turn, before a request or after its refusal
+//	queue.go    the wait behind an earlier spend of the state, at busy gateways
 //	waits.go    every wait
 //	client.go   what outlives a request, with budget.go, throttle.go, pace.go and sent.go
 //

@@ -98,10 +98,14 @@ func (l *Line) Answered(now Time) {
 }
 
 // JoinLine counts a spend that has been refused as under way again, as it may be sent when its turn comes.
-func (r *Request) JoinLine() { r.client.Sent.begin(&r.ask) }
+func (r *Request) JoinLine() {
+	r.client.Sent.begin(&r.ask)
+	r.client.Sent.countQueued(&r.ask, 1) // so that no call waits behind it
+}
 
 // LeaveLine ends that. The refusal no longer stands if another request for the spend may have been logged meanwhile.
 func (r *Request) LeaveLine() {
+	r.client.Sent.countQueued(&r.ask, -1)
 	if r.client.Sent.end(&r.ask, legacy{refused: true}) {
 		r.Ending.Outcome, r.Ending.Stray = AsSentBefore, true
 	}

@@ -11,6 +11,9 @@ import (
 func (r *Request) openNext(now Time) {
 	c, extra := r.client, r.has(active)
 	r.nextAt = Never
+	if r.queued && r.staysQueued(now) {
+		return
+	}
 	if !extra && r.seemsBlocked() && now >= r.quietFrom+blockedAfter {
 		r.fallBack(now)
 		return
@@ -284,6 +287,7 @@ func (r *Request) stop() {
 
 func (r *Request) finish(outcome Outcome, left legacy) {
 	r.closeAll()
+	r.leaveQueue()
 	left.deadline, left.stray = r.deadline, r.stray
 	if left.expired { // its proof is from no earlier round
 		left.deadline, left.maybeLogged = max(r.deadline, r.MinRound), r.stray

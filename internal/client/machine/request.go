@@ -74,6 +74,7 @@ type Request struct {
 	ask           Ask
 	began, giveUp Time
 	unsettled     bool // an earlier spend of the state is under way, or was left accepted or unknown
+	queued        bool // see queue.go
 	tries         []try
 	actions       []Action
 	taken         int // of actions
@@ -136,6 +137,7 @@ func (r *Request) Start(c *Client, now Time, ask *Ask) {
 	if r.mayFallBack() && now < Time(c.blockedUntil.Load()) {
 		r.carrier = HTTPS
 	}
+	r.joinQueue(now)
 	r.openNext(now)
 }
 

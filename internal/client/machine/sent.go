@@ -33,6 +33,8 @@ type sentPart struct {
 	mu sync.Mutex
 	// underWay counts the requests for each state, by shortID, and for each spend, by fingerprint.
 	underWay map[uint64]int32
+	// queues has those of them, and the lookups, that wait to be sent, by shortID.
+	queues map[uint64]queue
 	// unsettled has the states that were left Accepted or Unknown.
 	unsettled map[proof.Hash]unsettledState
 	// spilled has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared.
@@ -108,6 +110,9 @@ func (s *Sent) end(ask *Ask, left legacy) (others bool) {
 		return false
 	}
 	part.count(ask, -1)
+	if !left.refused {
+		part.excuseQueued(shortID(ask.ID))
+	}
 	switch {
 	case left.boundTo != nil:
 		part.settle(ask.ID, *left.boundTo, s.ForgetsCertified)

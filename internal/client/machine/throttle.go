@@ -59,13 +59,23 @@ func (t *throttle) noteBusy(now Time, refused *try, retryAfter time.Duration) {
 func (t *throttle) holds(now Time) (held bool, retryAfter time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	calm := (now - t.busyUntil + busyFor).Seconds()
-	spells := calm / busyFor.Seconds()
-	held = t.paid > 0 && float64(t.open+1) > max(float64(t.window), min(spells, 1))*math.Exp2(spells*spells)+calm
-	if held {
+	if held = t.full(now); held {
 		t.paid -= 2
 	}
 	return held, t.retryAfter
+}
+
+// isFull reports whether a request would be held back, and charges nothing.
+func (t *throttle) isFull(now Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.full(now)
+}
+
+func (t *throttle) full(now Time) bool {
+	calm := (now - t.busyUntil + busyFor).Seconds()
+	spells := calm / busyFor.Seconds()
+	return t.paid > 0 && float64(t.open+1) > max(float64(t.window), min(spells, 1))*math.Exp2(spells*spells)+calm
 }
 
 // throttles are one gateway's. It refuses lookups long before spends, so each kind has its own.

@@ -80,7 +80,10 @@ for (const carrier of CARRIERS) {
     }
 
     scenario("the lookup that checks an expiry may find the spend", async () => {
-      assert.equal((await connect(carrier, [expiring(afterTheSpend())]).via.spend(spend)).outcome, "certified");
+      const result = await connect(carrier, [expiring(afterTheSpend())]).via.spend(spend);
+      assert(result.outcome === "certified" && result.revived);
+      const timely = await connect(carrier, [afterTheSpend()]).via.spend(spend);
+      assert(timely.outcome === "certified" && !("revived" in timely));
     });
 
     scenario("a true expiry comes with the confirmed proof, whatever the clock says", async (t) => {

@@ -147,12 +147,14 @@ export class Courier {
     const [{ sent }, about] = [this.#shared, { id: request.stateId, spend: request.spend }];
     let { retryAfterMs } = ending;
     sent.begin(about); // it may yet be sent
+    sent.countQueued(about, 1); // so that no call waits behind it
     if (called) await pause(Math.max(retryAfterMs, LEAST_RETURN_MS), options.signal);
     request.shortestLine = undefined;
     const calledNow = await this.#lines.wait(from, inLine, options, hurried).catch((error) => {
       if (error instanceof NoTurnError) retryAfterMs = Math.max(retryAfterMs, error.expectedMs);
       return undefined;
     });
+    sent.countQueued(about, -1);
     const others = sent.end(about, { refused: true }, 0);
     request.called = calledNow ?? called;
     if (calledNow) return undefined;

@@ -25,14 +25,19 @@ interface Setback {
   readonly retryAfterMs: number;
 }
 
+interface Bound extends About {
+  /** It came after a proof that the spend had missed its deadline: another try got the state spent before that was confirmed. */
+  readonly revived?: true;
+}
+
 /** Interim: stored, and to be certified or expired by its deadline. Hand over no goods yet. */
 export type Accepted = About & { readonly outcome: "accepted"; readonly acceptance: Acceptance };
 
 /** The state is bound to this spend's payload. */
-export type Certified = About & StateProof & Binding & { readonly outcome: "certified" };
+export type Certified = Bound & StateProof & Binding & { readonly outcome: "certified" };
 
 /** The state is bound to another payload. */
-export type Conflict = About & StateProof & Binding & { readonly outcome: "conflict" };
+export type Conflict = Bound & StateProof & Binding & { readonly outcome: "conflict" };
 
 /**
  * The state was unspent after the deadline, and five certifiers confirmed that as current. No try of the

@@ -170,7 +170,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     const [state, evidence] = this.prove(reply, checked);
     if (state.outcome === "spent") {
       const outcome = state.payload === this.spend.payload ? "certified" : "conflict";
-      this.result = { ...state, ...this.#about(), outcome };
+      const revived = this.#lapsed !== undefined && this.deadline > 0 && state.round > this.deadline;
+      this.result = { ...state, ...this.#about(), outcome, ...(revived && { revived }) };
       return { kind: "answered", finding: "bound", payload: state.payload };
     }
     const dead = isDead(this.spend, state);

@@ -20,8 +20,10 @@ export abstract class Course {
   protected readonly ask: Ask;
   protected readonly began: number;
   giveUpAt: number;
-  /** An earlier spend of the state was left accepted or unknown. */
-  protected readonly unsettled: boolean;
+  /** An earlier spend of the state is under way, or was left accepted or unknown. */
+  protected unsettled: boolean;
+  /** It waits behind such a spend. */
+  #queued = false;
   protected readonly tries: Try[] = [];
   protected now: number;
 
@@ -88,6 +90,9 @@ export abstract class Course {
     this.minRound = (ask.spend && promised) ?? 0;
     this.carrier = ask.carrier;
     if (this.mayFallBack && now < memory.blockedUntil) this.carrier = "https";
+    this.#queued =
+      this.carrier === "https" && this.unsettled && !this.#isUrgent && ask.calledBy === undefined && this.#allBusy;
+    if (this.#queued) memory.sent.countQueued(ask, 1);
     this.openNext();
   }
 
@@ -125,6 +130,7 @@ export abstract class Course {
   protected openNext(): void {
     const extra = this.has("active");
     this.nextAt = Infinity;
+    if (this.#queued && this.#staysQueued()) return;
     if (!extra && this.now >= this.#blockedAt) {
       this.fallBack();
       return;
@@ -156,6 +162,35 @@ export abstract class Course {
       this.refusal = "overloaded"; // in the gateway's name
       this.afterRefusal(heldAt);
     }
+  }
+
+  /**
+   * A call over HTTPS hears nothing until its outcome. Once even refusals take longer than callers wait before they ask
+   * again, each call for a state would excuse the next from being held back. So while every gateway is busy, it waits
+   * until the spends ahead of it have ended. If they were all refused, it is an ordinary request. If not, or if half of
+   * its timeout has gone, it is sent.
+   */
+  #staysQueued(): boolean {
+    const [ahead, mayBeHeld] = this.memory.sent.ahead(this.ask.id);
+    const next = this.now + waits.QUEUE_CHECK_MS;
+    if (ahead && next <= this.began + this.ask.timeoutMs / 2 && this.#allBusy) {
+      this.nextAt = next;
+      return true;
+    }
+    this.unsettled = ahead || mayBeHeld;
+    this.#leaveQueue();
+    return false;
+  }
+
+  #leaveQueue(): void {
+    if (this.#queued) this.memory.sent.countQueued(this.ask, -1);
+    this.#queued = false;
+  }
+
+  get #allBusy(): boolean {
+    return Array.from({ length: this.gateways }, (_, gateway) => this.throttle(gateway)).every((t) =>
+      t.isFull(this.now),
+    );
   }
 
   /** The spend is known to be accepted, or has lapsed. Its client must hear by a deadline, so nothing holds it back. */
@@ -369,6 +404,7 @@ export abstract class Course {
 
   protected finish(own: Ending["outcome"], legacy: Legacy): void {
     this.closeAll();
+    this.#leaveQueue();
     const maybeLogged = legacy.maybeLogged || (legacy.expired && this.#stray);
     const deadline = legacy.expired ? Math.max(this.deadline, this.minRound) : this.deadline; // as its proof is
     const others = this.memory.sent.end(this.ask, { ...legacy, maybeLogged, stray: this.#stray }, deadline);

@@ -19,6 +19,14 @@ export interface Legacy {
   readonly stray?: boolean;
 }
 
+/** What waits to be sent about one state: calls, and spends that are in line for a turn. */
+interface Queue {
+  requests: number;
+  spends: number;
+  /** A spend of the state was unsettled when one joined, or has since ended in anything but a refusal. */
+  mayBeHeld: boolean;
+}
+
 /**
  * What a client knows across requests: which states have a spend that may have been logged. A gateway's refusal speaks
  * only for one request, so without this a spend could be "accepted", and then "refused" when it is sent again.
@@ -28,6 +36,7 @@ export interface Legacy {
 export class SentSpends {
   /** Counts the requests for each state, by its ID, and for each spend, by its state ID and payload. */
   readonly #underWay = new Map<string, number>();
+  readonly #queues = new Map<Hash, Queue>();
   /** The states that were left "accepted" or "unknown", each with its payload unless there were several. */
   readonly #unsettled = new Map<
     Hash,
@@ -66,9 +75,27 @@ export class SentSpends {
     if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
     if (!spend) return false;
     this.#count(id, spend.payload, -1);
+    const queue = this.#queues.get(id);
+    if (queue && !refused) queue.mayBeHeld = true;
     if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline, stray);
     if (expired) return this.#mayOutlive(id, spend.payload, deadline);
     return refused === true && this.#mayBeLogged(id, spend.payload);
+  }
+
+  /** Notes that a request which has begun now waits to be sent, or no longer does. */
+  countQueued({ id, spend }: About, change: 1 | -1): void {
+    const queue = this.#queues.get(id) ?? { requests: 0, spends: 0, mayBeHeld: false };
+    queue.requests += change;
+    if (spend) queue.spends += change;
+    queue.mayBeHeld ||= this.#unsettled.has(id);
+    if (queue.requests > 0) this.#queues.set(id, queue);
+    else this.#queues.delete(id);
+  }
+
+  /** Whether a spend of the state is under way and not queued, and whether a gateway may hold one that has ended. */
+  ahead(id: Hash): [ahead: boolean, mayBeHeld: boolean] {
+    const queue = this.#queues.get(id);
+    return [(this.#underWay.get(id) ?? 0) > (queue?.spends ?? 0), queue?.mayBeHeld ?? false];
   }
 
   #count(id: Hash, payload: Hash, change: number): void {

@@ -38,11 +38,16 @@ export class Throttle {
   }
 
   holds(now: number): boolean {
+    const held = this.isFull(now);
+    if (held) this.#paid -= 2;
+    return held;
+  }
+
+  /** Whether a request would be held back. It charges nothing. */
+  isFull(now: number): boolean {
     const calmMs = now - this.#busyAt;
     const spells = calmMs / BUSY_FOR_MS;
     const window = Math.max(this.#window, Math.min(spells, 1)) * 2 ** (spells ** 2) + calmMs / 1000;
-    const held = this.#paid > 0 && this.open + 1 > window;
-    if (held) this.#paid -= 2;
-    return held;
+    return this.#paid > 0 && this.open + 1 > window;
   }
 }

@@ -27,6 +27,8 @@ export const LAST_OPEN_MS = 1000;
 export const MAX_KEPT_ROUND_TRIP_MS = 500;
 /** A stream retries at its own gateway for this long. Unless that has no quorum, any proof begins the time again. */
 export const STAY_MS = 3000;
+/** How often a queued call looks at the spends ahead of it. */
+export const QUEUE_CHECK_MS = 200;
 /** How long a spend is still tried once its deadline is seen to have passed. */
 export const OVERDUE_MS = 1000;
 /** This and a round is how long a lookup may take to confirm an expiry. */
