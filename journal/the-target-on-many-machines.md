@@ -111,3 +111,33 @@ One machine certifies about 150,000 spends a second, and the layout above 300,00
 3. Does a real S3 server keep up, and what does archiving cost the replicas? No run of this protocol has had one.
 
 The tree has 480M leaves, as its size is not in question here. The layout is the least that the second run's cost of a spend allows, with each role at most two thirds busy.
+
+The run was of dca3d364, once for each rate, on 76 machines with 368 cores for nine minutes. No answer was wrong. Before the load, only three machines lost over 5% of their cores to other tenants, and we replaced the worst. Under load, sixteen of the 59 servers lost over a quarter. So a probe at rest says little.
+
+| Offered, a second | Certified after the first 10 s | p50, ms | p99, ms | Refused in the first 10 s |
+|---|--:|--:|--:|--:|
+| 150,000 for 40 s | All | 950 | 1,480 | None |
+| 300,000 for 30 s | 99.94% | 1,060 | 1,818 | 71,434 |
+| 500,000 for 45 s | **450,000 a second;** 0.016% unknown | 2,232 | Endless | 1.2 million |
+| 400,000 for 40 s, last | 341,000 a second | 2,109 | Endless | 60,861 |
+
+| At 500,000, ms | Typical | 90% | 99% | Typical at 150,000 | The limit |
+|---|--:|--:|--:|--:|--:|
+| Log and mark | 114 | 233 | 472 | 92 | 60 |
+| The last step of a round | 245 | 462 | 656 | 97 | 60 |
+| A seat checks a step | 76 | 199 | 495 | 26 | About 10 |
+| The close, to the last shard's offer | 202 | 349 | 451 | 55 | 0 |
+| The two votes, with the record | 158 | | | 110 | 60 |
+
+| The median machine at 500,000 | Busy, % of its cores | Cores: own code | Kernel | Tunnel | Threads waiting for a core | Worst stolen, % | µs a spend offered |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Certifier, 8 cores | 64 | 3.2 | 0.5 | 0.6 | 2.1 | 48 | 47 |
+| Leader, 4 | 60 | 1.3 | 0.3 | 0.5 | 1.4 | 47 | 39 |
+| Follower, 4 | 30 | 0.6 | 0.2 | 0.2 | 0.4 | 57 | 39 |
+| Gateway, 4 | 68 | 0.9 | 0.4 | 0.8 | 1.8 | 29 | 42 |
+
+**The mark is missed by a tenth, and the wait by far more.** No role was full on average. But work comes in bursts, so at two thirds busy every phase takes two or three times as long. Waits passed 2 s, the gateways' windows filled, and they made 98% of the refusals. Every shard waits for the same seats, and one of those had lost half of its cores. A seat's profile is 45% signatures and 29% hashing, both near their limits, so the remedy is more cores: checkers. We did not run those.
+
+**The rate grows with the cores.** The earlier layout's 188 server cores carried 300,000, and these 264 carried 450,000: about 1,600 and 1,700 a core.
+
+**The archive was down, by our mistake.** We took it that generated leaves are not archived. They are, as bases of 72 B a leaf, which made 35 GB for a server with about 20. Bases stopped at a quarter of the subtrees, and no round was archived after that. We lost the server's log, so the full disk is inferred. The third question is thus unanswered. What the run shows instead is that an outage of the archive under load stops nothing, while the seats' disks last. It may also explain why the last case was the worst: the seats then held 35 million spends, and one's syncs took 500 ms. The hosts were worse then too.
