@@ -40,3 +40,15 @@ badge is a pure function of both. The nine browser tests written for this all fa
 **A wait of 30 s showed as "10 s",** since the histogram ended there, and the percentile stopped at its last bucket. More buckets alone only move that cliff. Interpolation misleads too: a lone wait of 5.1 s showed as 9.95 s. A native histogram has no last bucket, but changes what Prometheus scrapes. So the buckets now reach 60 s, and the headline gives the p99's bucket, as "20–30 s" or "over 60 s". The chart keeps the estimate, and says when it is cut off.
 
 Screenshots showed three more. The wait's label did not say that refused and expired spends are left out. One spend in five seconds was "0" a second. "A certificate takes the first five votes" stood over rows of seven signers.
+
+**What a later trial found,** and what each got:
+
+| Fault | Cure | Not chosen |
+|---|---|---|
+| Six windows on plain HTTP all went "Unreachable": each held one of the browser's six connections for its stream | Three windows stream, under Web Locks, and the others ask for each round | Sharing one stream between windows, which would have one page trust another's verification |
+| A file dropped before the script came was opened by the browser | A file input covers the page until then, and needs no script | A second, blocking script only shortens the gap |
+| Twenty bundles of 64 states froze the page | A large bundle draws a state's path on request | |
+| A lookup in a pause's first seconds, or one that needs a token, blamed the gateway | The heading follows the refusal, and not only the badge | |
+| "0 of 7 ready" stood under "hears from 4 of 7" | The panel counts nodes that are up, too | |
+
+Smaller ones: a link to a later round now opens once that is certified, the table of rounds stands still under a moving mouse, round 0 has no date, and a saved proof is named after its state.

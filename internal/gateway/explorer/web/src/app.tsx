@@ -25,15 +25,19 @@ export function App({ client }: { client: Client }) {
           <Figures live={live} condition={condition} />
         </dl>
         <NetworkTime value={live.status?.latest.header.time ?? 0}>
-          <Checker client={client} condition={condition} />
+          <Checker client={client} condition={condition} newestRound={live.status?.latest.header.round ?? 0} />
         </NetworkTime>
         <div class={`pair ${outdated}`}>
           <RateChart live={live} />
           <WaitChart live={live} />
         </div>
-        <div class={`pair ${outdated}`}>
-          <Rounds rounds={live.rounds} />
-          <Nodes status={live.status} />
+        <div class="pair">
+          <Rounds rounds={live.rounds} outdated={outdated !== ""} />
+          {/* A gateway that has no news of rounds still knows which nodes it hears. */}
+          <Nodes
+            status={live.status}
+            outdated={outdated !== "" && (condition !== "uninformed" || live.polling !== "working")}
+          />
         </div>
       </main>
       <footer>

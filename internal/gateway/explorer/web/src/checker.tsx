@@ -8,7 +8,8 @@ import { useDrop } from "./drops.js";
 import { answer, linkTo, NOTHING, type Question, readLink, readProofs, type Verdict } from "./question.js";
 import { Verdicts } from "./verdicts.js";
 
-export function Checker({ client, condition }: { client: Client; condition: Condition }) {
+export function Checker(props: { client: Client; condition: Condition; newestRound: number }) {
+  const { client, condition, newestRound } = props;
   const [fields, setFields] = useState(NOTHING);
   const [verdicts, setVerdicts] = useState<readonly Verdict[] | "waiting">([]);
   // A file can come between setting the fields and drawing them, when `fields` still has the former ones.
@@ -17,6 +18,8 @@ export function Checker({ client, condition }: { client: Client; condition: Cond
   const conditionNow = useRef(condition);
   conditionNow.current = condition;
   const card = useRef<HTMLElement>(null);
+  const roundWhenAsked = useRef(0);
+  const answers = useRef<HTMLDivElement>(null);
 
   /** Sets the fields, and takes down any answer, also one that is still on its way. */
   const clear = (next: Question) => {
@@ -28,6 +31,9 @@ export function Checker({ client, condition }: { client: Client; condition: Cond
   const show = async (next: Question, coming: Promise<Verdict[]>) => {
     clear(next);
     const asked = newest.current;
+    roundWhenAsked.current = newestRound;
+    // A link such as "Next round" is about to vanish with the old answer, and would take the keyboard's focus with it.
+    if (answers.current?.contains(document.activeElement)) answers.current.focus({ preventScroll: true });
     setVerdicts("waiting");
     const got = await coming;
     if (asked === newest.current) setVerdicts(got);
@@ -58,6 +64,12 @@ export function Checker({ client, condition }: { client: Client; condition: Cond
   useEffect(() => {
     card.current?.querySelector("#verdict .banner")?.scrollIntoView({ block: "nearest" });
   }, [verdicts]);
+  // Asks again for a round that has been certified since it was asked for.
+  useEffect(() => {
+    const [verdict] = verdicts === "waiting" ? [] : verdicts;
+    const missing = (verdict?.kind === "failed" && verdict.missingRound) || 0;
+    if (roundWhenAsked.current < missing && missing <= newestRound) follow();
+  }, [verdicts, newestRound]);
   useWindowEvent("hashchange", () => {
     follow();
     card.current?.scrollIntoView({ block: "nearest" });
@@ -93,7 +105,7 @@ export function Checker({ client, condition }: { client: Client; condition: Cond
           {other ? "Compare the rounds" : "Open the round"}
         </button>
       </form>
-      <div id="verdict" aria-live="polite">
+      <div ref={answers} id="verdict" tabIndex={-1} aria-live="polite">
         {verdicts === "waiting" ? <p class="muted">Verifying…</p> : <Verdicts verdicts={verdicts} typed={state} />}
       </div>
     </section>

@@ -1,5 +1,5 @@
-// Takes the files that are dropped anywhere on the page. It listens from the moment that the script runs, and keeps
-// those that come before there is a form to check them.
+// Takes the files that are dropped anywhere on the page. It keeps those that come before there is a form to check them,
+// and before the script runs an input in index.html does.
 
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 
@@ -8,7 +8,9 @@ interface Target {
   take(files: File[]): void;
 }
 
-const early: File[] = [];
+const loading = document.getElementById("loading");
+const early = [...(loading?.querySelector("input")?.files ?? [])];
+loading?.remove();
 const keep: Target = { hover: () => {}, take: (files) => early.push(...files) };
 let target = keep;
 

@@ -8,7 +8,7 @@ import {
   toProofFile,
 } from "@keelstone/sdk";
 import { type ComponentChildren, createContext } from "preact";
-import { useContext } from "preact/hooks";
+import { useContext, useState } from "preact/hooks";
 import { Banner } from "./banner.js";
 import { count, moment } from "./format.js";
 import { BucketView, HistoryPath, StatePath } from "./path.js";
@@ -19,6 +19,9 @@ import { outcomeOf, tally } from "./tally.js";
 /** An "unspent" older than this gets a warning. */
 const OLD_MS = 30_000;
 
+/** In a larger bundle a state's path is drawn only on request, as drawing hundreds freezes the page. */
+const MAX_DRAWN = 4;
+
 /** The date of the newest verified round. The visitor's clock may be wrong. */
 export const NetworkTime = createContext(0);
 
@@ -27,7 +30,7 @@ export function FindingView(props: { finding: Finding | Bundle; fileName: string
   if (finding.kind === "bundle") return <BundleView bundle={finding} fileName={fileName} typed={typed} />;
   const origin = fileName ? <Fact name="File">{fileName}</Fact> : <Save finding={finding} />;
   return finding.kind === "state" ? (
-    <StateView state={finding} spend={finding.spend} origin={origin} />
+    <StateView state={finding} spend={finding.spend} origin={origin} folded={false} />
   ) : (
     <ConsistencyView proof={finding} origin={origin} />
   );
@@ -43,7 +46,7 @@ function BundleView({ bundle, fileName, typed }: { bundle: Bundle; fileName: str
         </Fact>
       );
       return isAbout(state, typed) === wanted ? (
-        <StateView key={i} state={state} spend={undefined} origin={origin} />
+        <StateView key={i} state={state} spend={undefined} origin={origin} folded={bundle.states.length > MAX_DRAWN} />
       ) : (
         []
       );
@@ -70,8 +73,26 @@ function BundleView({ bundle, fileName, typed }: { bundle: Bundle; fileName: str
   );
 }
 
-function StateView(props: { state: State; spend: Spend | undefined; origin: ComponentChildren }) {
-  const { state, spend, origin } = props;
+function StateView(props: { state: State; spend: Spend | undefined; origin: ComponentChildren; folded: boolean }) {
+  const { state, spend, origin, folded } = props;
+  const [opened, open] = useState(false);
+  if (folded && !opened) {
+    return (
+      <>
+        <StateVerdict state={state} spend={spend} />
+        <dl class="facts">
+          <Hash name="State ID" value={state.stateId} />
+          {state.outcome === "spent" && <Hash name="Bound to" value={state.payload} />}
+          {origin}
+          <Fact name="Proof">
+            <button type="button" class="link" onClick={() => open(true)}>
+              Show it
+            </button>
+          </Fact>
+        </dl>
+      </>
+    );
+  }
   return (
     <>
       <StateVerdict state={state} spend={spend} />
@@ -204,7 +225,11 @@ function RoundFacts({ round, label = "Proved at" }: { round: CertifiedRound; lab
 function Save({ finding }: { finding: Finding }) {
   const save = () => {
     const href = URL.createObjectURL(new Blob([`${JSON.stringify(toProofFile(finding), null, 2)}\n`]));
-    Object.assign(document.createElement("a"), { href, download: "proof.json" }).click();
+    const download =
+      finding.kind === "state"
+        ? `proof-${finding.stateId.slice(0, 8)}.json`
+        : `rounds-${finding.from.round}-${finding.to.header.round}.json`;
+    Object.assign(document.createElement("a"), { href, download }).click();
     setTimeout(() => URL.revokeObjectURL(href));
   };
   return (

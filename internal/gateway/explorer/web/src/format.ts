@@ -10,7 +10,12 @@ export function secondsBetween(fromMs: number, toMs: number): string {
 }
 export const short = (hash: string) => `${hash.slice(0, 8)}…${hash.slice(-4)}`;
 export const clock = (ms: number) => new Date(ms).toLocaleTimeString("en-GB");
-export const moment = (ms: number) => new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+const dated = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
+/** The genesis has the time 0, which is no date. A time that no Date can hold is shown as a number. */
+export function moment(ms: number): string {
+  if (ms === 0) return "the network's start";
+  return Number.isNaN(new Date(ms).getTime()) ? `time ${ms}` : dated.format(ms);
+}
 
 /** An error's message as a sentence. One that begins with a URL keeps its case. */
 export function sentence(error: unknown): string {

@@ -13,6 +13,10 @@ const WAITS_TIMEOUT_MS = 3000;
 const BACKFILL_ROUNDS = 60;
 /** A window of the shortest rounds. */
 const MAX_ROUNDS = 1200;
+/** A browser opens six HTTP/1.1 connections to a host, for all its windows together. */
+const MAX_STREAMS = 3;
+/** A page with no stream asks for rounds no faster than this, as its address has a rate limit. */
+const ASK_EVERY_MS = 100;
 
 export interface WaitSample {
   readonly time_ms: number;
@@ -99,12 +103,29 @@ async function fetchWaits(signal: AbortSignal): Promise<WaitSample[]> {
   }
 }
 
+/** Takes one of the browser's few places for a stream, until the signal aborts. Only plain HTTP is short of them. */
+async function mayStream(signal: AbortSignal): Promise<boolean> {
+  if (location.protocol === "https:" || !navigator.locks) return true;
+  for (let place = 0; place < MAX_STREAMS; place++) {
+    const taken = await new Promise<boolean>((resolve) => {
+      const hold = async (lock: Lock | null) => {
+        resolve(lock !== null);
+        if (lock && !signal.aborted) await new Promise((release) => signal.addEventListener("abort", release));
+      };
+      navigator.locks.request(`stream ${place}`, { ifAvailable: true }, hold).catch(() => resolve(true));
+    });
+    if (taken) return true;
+  }
+  return false;
+}
+
 /** Feeds rounds to the page, and notices when they stop coming. The SDK retries a refused stream in silence. */
 class RoundFeed {
   readonly #client: Client;
   readonly #update: Update;
   #watching: AbortController | undefined;
   #next = 0;
+  #certified = 0;
   /** Since when a round has been due. */
   #quietSince = performance.now();
 
@@ -115,6 +136,7 @@ class RoundFeed {
 
   keepUpWith(status: Status): void {
     const { round } = status.latest.header;
+    this.#certified = round;
     // After a sleep or an outage, skip ahead rather than verify every round that was missed.
     if (!this.#watching || round - this.#next > 2 * BACKFILL_ROUNDS) {
       void this.#watch(Math.max(0, round - BACKFILL_ROUNDS));
@@ -131,6 +153,16 @@ class RoundFeed {
     this.#watching = undefined;
   }
 
+  /** Streams the rounds if this page may hold a connection for that, and otherwise asks for each. */
+  async *#rounds(from: number, signal: AbortSignal): AsyncGenerator<CertifiedRound> {
+    if (await mayStream(signal)) yield* this.#client.watchRounds(from, { signal });
+    else {
+      for (let next = from; !signal.aborted; await sleep(ASK_EVERY_MS)) {
+        if (next <= this.#certified) yield await this.#client.round(next++, { signal });
+      }
+    }
+  }
+
   async #watch(from: number): Promise<void> {
     this.stop();
     this.#watching = new AbortController();
@@ -138,7 +170,7 @@ class RoundFeed {
     const { signal } = this.#watching;
     let rounds: CertifiedRound[] = [];
     try {
-      for await (const round of this.#client.watchRounds(from, { signal })) {
+      for await (const round of this.#rounds(from, signal)) {
         if (signal.aborted) return;
         this.#next++;
         this.#quietSince = performance.now();

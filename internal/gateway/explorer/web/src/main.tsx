@@ -28,4 +28,5 @@ async function start(): Promise<void> {
   }
 }
 
+render(<Masthead condition="connecting" />, root);
 void start();

@@ -13,6 +13,7 @@ import {
   NeedsRefreshError,
   parseHash,
   statesNamedIn,
+  UnavailableError,
   verifyBundle,
   verifyProofFile,
 } from "@keelstone/sdk";
@@ -33,8 +34,16 @@ export interface Question {
 
 export const NOTHING: Question = { state: "", round: "", other: "" };
 
+interface Failure {
+  kind: "failed";
+  title: string;
+  detail: string;
+  /** A round that the gateway did not give. It may not be certified yet. */
+  missingRound?: number;
+}
+
 export type Verdict =
-  | { kind: "failed"; title: string; detail: string }
+  | Failure
   | { kind: "outdated"; title: string; detail: string; stateIds: readonly string[] }
   | { kind: "found"; finding: Finding | Bundle; fileName?: string }
   | { kind: "round"; round: CertifiedRound };
@@ -80,7 +89,14 @@ async function lookUp(client: Client, text: string, condition: () => Condition):
     return { kind: "found", finding: await client.lookup(parseHash(text.trim(), "a state ID"), options) };
   } catch (error) {
     if (error instanceof InvalidError) return failure("That is not a state ID", error);
-    const excuse = EXCUSES[condition()];
+    const refusal = error instanceof UnavailableError ? error.refusal : undefined;
+    if (refusal === "unauthorized") {
+      const detail =
+        "That says nothing of whether it is spent. This page sends no token, so run keelstone lookup with --token.";
+      return { kind: "failed", title: "This state's proof needs an access token", detail };
+    }
+    // A gateway refuses lookups some seconds before it calls rounds paused.
+    const excuse = EXCUSES[condition()] ?? (refusal === "no quorum" && "too few nodes answer");
     if (!excuse || error instanceof BadAnswerError || error instanceof ForkError)
       return failure("The gateway gave no proof", error);
     const detail = "That says nothing of whether it is spent. Ask again once rounds have resumed.";
@@ -102,7 +118,9 @@ async function openRounds(client: Client, texts: string[]): Promise<Verdict> {
     if (to === undefined || to === from) return { kind: "round", round: await client.round(from, options) };
     return { kind: "found", finding: await client.consistency(from, to, options) };
   } catch (error) {
-    return failure(`The gateway did not give round ${count(to ?? from)}`, error);
+    const verdict = failure(`The gateway did not give round ${count(to ?? from)}`, error);
+    const lied = error instanceof BadAnswerError || error instanceof ForkError;
+    return lied ? verdict : { ...verdict, missingRound: to ?? from };
   }
 }
 
@@ -112,7 +130,7 @@ function parseRound(text: string): number {
   return /^(\d{1,15}|\d{1,3}(,\d{3}){1,4})$/.test(number) ? Number(number.replaceAll(",", "")) : Number.NaN;
 }
 
-function failure(title: string, error: unknown): Verdict {
+function failure(title: string, error: unknown): Failure {
   if (error instanceof ForkError)
     return { kind: "failed", title: "The network has contradicted itself", detail: sentence(error) };
   const lied = error instanceof BadAnswerError;
@@ -144,6 +162,10 @@ async function readProof(client: Client, file: File): Promise<Verdict> {
     if (error instanceof NeedsRefreshError) {
       const detail = `${sentence(error)} It is shown neither true nor false. Run keelstone refresh on it.`;
       return { kind: "outdated", title: `${file.name} needs a refresh`, detail, stateIds: statesNamedIn(bytes) };
+    }
+    if (error instanceof DOMException) {
+      const detail = "If it is a folder, drop the files that are in it.";
+      return { kind: "failed", title: `${file.name} cannot be read`, detail };
     }
     return { kind: "failed", title: `${file.name} does not verify`, detail: sentence(error) };
   }

@@ -1,8 +1,10 @@
 import { type CertifiedRound, COMMITTEE_SIZE, type NodeStatus, type Status } from "@keelstone/sdk";
+import { useEffect, useState } from "preact/hooks";
 import { clock, count, short } from "./format.js";
 import { linkTo } from "./question.js";
 
 const SHOWN_ROUNDS = 10;
+const FREEZE_MS = 3000;
 const SEATS = Array.from({ length: COMMITTEE_SIZE }, (_, seat) => seat);
 const ROLES = { certifier: "Certifiers", aggregator: "Aggregators", gateway: "Gateways" };
 
@@ -23,14 +25,20 @@ export function RoundLink({ number }: { number: number }) {
   return <a href={linkTo({ round: `${number}` })}>{count(number)}</a>;
 }
 
-export function Rounds({ rounds }: { rounds: readonly CertifiedRound[] }) {
-  const newest = rounds.slice(-SHOWN_ROUNDS - 1).reverse();
+export function Rounds({ rounds, outdated }: { rounds: readonly CertifiedRound[]; outdated: boolean }) {
+  // The rows stand still while a mouse moves over them, so that a click hits the round that it was aimed at.
+  const [frozen, freeze] = useState<readonly CertifiedRound[]>();
+  useEffect(() => {
+    const timer = frozen && setTimeout(() => freeze(undefined), FREEZE_MS);
+    return () => clearTimeout(timer);
+  }, [frozen]);
+  const newest = (frozen ?? rounds).slice(-SHOWN_ROUNDS - 1).reverse();
   return (
-    <section class="card">
+    <section class={outdated ? "card outdated" : "card"}>
       <h2>
         Rounds <small>each needs five signers</small>
       </h2>
-      <table id="rounds">
+      <table id="rounds" onPointerMove={() => freeze([...(frozen ?? rounds)])} onPointerLeave={() => freeze(undefined)}>
         <thead>
           <tr>
             <th>Round</th>
@@ -48,7 +56,7 @@ export function Rounds({ rounds }: { rounds: readonly CertifiedRound[] }) {
                 <th>
                   <RoundLink number={header.round} />
                 </th>
-                <td class="wide muted">{clock(header.time)}</td>
+                <td class="wide muted">{header.round > 0 && clock(header.time)}</td>
                 <td class="number">{parent && count(header.leaves - parent.leaves)}</td>
                 <td class="wide muted">
                   <code title={header.root}>{short(header.root)}</code>
@@ -65,9 +73,9 @@ export function Rounds({ rounds }: { rounds: readonly CertifiedRound[] }) {
   );
 }
 
-export function Nodes({ status }: { status: Status | undefined }) {
+export function Nodes({ status, outdated }: { status: Status | undefined; outdated: boolean }) {
   return (
-    <section class="card" id="nodes">
+    <section class={outdated ? "card outdated" : "card"} id="nodes">
       <h2>
         Nodes <small>{status && `as ${status.gateway} reports them`}</small>
       </h2>
@@ -76,7 +84,7 @@ export function Nodes({ status }: { status: Status | undefined }) {
         return (
           <div key={role}>
             <h3>
-              {title} <small>{status && `${nodes.filter((node) => node.ready).length} of ${nodes.length} ready`}</small>
+              {title} <small>{status && summary(nodes)}</small>
             </h3>
             <ul class="nodes">
               {nodes.map((node) => (
@@ -88,6 +96,12 @@ export function Nodes({ status }: { status: Status | undefined }) {
       })}
     </section>
   );
+}
+
+/** In a pause no node may be ready, though most are up. */
+function summary(nodes: readonly NodeStatus[]): string {
+  const [up, ready] = [nodes.filter((node) => node.up).length, nodes.filter((node) => node.ready).length];
+  return up > ready ? `${up} of ${nodes.length} up, ${ready} ready` : `${ready} of ${nodes.length} ready`;
 }
 
 function Node({ node }: { node: NodeStatus }) {

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { Client, encodeBundle, hashOf, OwnerKey, toProofFile } from "@keelstone/sdk";
 import { build } from "esbuild";
-import { chromium } from "playwright-core";
+import { chromium, type Route } from "playwright-core";
 import { Chain } from "../../../../../sdk/ts/test/chain.js";
 import { FakeGateway } from "../../../../../sdk/ts/test/gateways.js";
 import { LocalNetwork, run, until } from "../../../../../sdk/ts/test/network.js";
@@ -105,6 +105,7 @@ test("it verifies a pasted state ID, draws its path and saves its proof", async 
   await look("spent");
 
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Save the proof").click()]);
+  assert.equal(download.suggestedFilename(), `proof-${result.stateId.slice(0, 8)}.json`);
   const saved = await download.path();
   assert.equal((await local.command("verify", "--network", local.file, saved)).payload, spend.payload);
   await page.goto(`${origin}#${hashOf("nobody's")}`);
@@ -211,9 +212,44 @@ test("a file is checked though it is dropped while the page loads, or before the
   }
 });
 
+test("a file is checked though it is dropped before the script has come", async () => {
+  const early = { name: "earlier.json", mimeType: "", buffer: Buffer.from("{}") };
+  const script = new Promise<Route>((resolve) => void page.route("**/app.js", resolve));
+  await page.goto("about:blank");
+  await page.goto(origin, { waitUntil: "commit" });
+  await page.locator("#loading input").setInputFiles(early);
+  await (await script).continue();
+  await page.unroute("**/app.js");
+  await shows("#verdict", "earlier.json");
+});
+
+test("a link to a later round opens once that is certified, and keeps the keyboard's focus", async () => {
+  const later = (await client.latest()).header.round + 4;
+  await page.goto(`${origin}#round/${later}`);
+  await shows("#verdict", `Round ${later} is certified`);
+  await page.getByText("Previous round").focus();
+  await page.keyboard.press("Enter");
+  await shows("#verdict", `Round ${later - 1} is certified`);
+  assert.equal(await page.evaluate(() => document.activeElement?.id), "verdict");
+  await page.goto(`${origin}#round/0`);
+  await shows("#verdict", /is the genesis.*the network's start/);
+});
+
+test("seven windows of one browser are all live", async (t) => {
+  const windows = await browser.newContext();
+  t.after(() => windows.close());
+  windows.setDefaultTimeout(60_000);
+  for (let i = 0; i < 7; i++) {
+    const other = await windows.newPage();
+    await other.goto(origin);
+    await other.locator("#condition", { hasText: "Live" }).waitFor();
+  }
+});
+
 test("it says so if network.json hangs, and then starts", async () => {
   await page.route("**/network.json", () => {});
   await page.goto(origin);
+  await shows("#condition", /Connecting|Unreachable/);
   await shows(".banner", "The explorer cannot start").finally(() => page.unroute("**/network.json"));
   await page.getByLabel("State ID").waitFor();
 });
@@ -350,6 +386,9 @@ test("a heading is true of everything under it", async () => {
   await page.getByLabel("State ID").fill("");
   await page.locator("input[type=file]").setInputFiles({ name: "voucher.ksb", mimeType: "", buffer });
   await headed("64 states: 62 unspent, 2 spent", "warn");
+  assert.equal(await page.locator("#verdict .bucket").count(), 0);
+  await page.getByText("Show it").first().click();
+  await shows(".bucket .own", result.stateId.slice(-4));
 
   const rival = await client.spend(local.sign(spend.source, hashOf("rival")));
   const late = await client.spend(
