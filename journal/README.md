@@ -1,108 +1,148 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their figures, and what failed. An entry describes the code of its day, and [the manual](../README.md#documentation) describes today's. This page lists the decisions that still hold. Where a line has several entries, the later ones amend the first.
+The journal records how each design decision was made: the problem, the options with their figures, and what failed. This page is its index. An entry describes the code of its day, often in [older words](../docs/reference/glossary.md#older-words), and [the manual](../docs/README.md) describes today's.
 
-[`bugs`](bugs) has one entry for each bug, and [`reviews`](reviews) has the second readings. Models wrote them all.
+In each row, "what lost" names the main alternatives. Some were built and measured, and some were rejected on paper; the entries say which. Where a row has several entries, the later ones amend the first. Models wrote them all.
+
+If you read only five, read these:
+
+1. [certified-rosters](certified-rosters.md): a protocol designed by breaking drafts in an exhaustive model.
+2. [where-the-time-goes](where-the-time-goes.md): a run at full size, beside the hardware's limit.
+3. [capacity](capacity.md): admission, after rates and windows had each failed alone.
+4. [what-a-client-can-say](what-a-client-can-say.md): why *refused* and *expired* are harder to prove than *spent*.
+5. [holes-that-stay](holes-that-stay.md): what no design could close.
+
+[`bugs`](bugs) has one entry for each bug, named after its symptom, with its cause, fix and test. [`test/known/list.csv`](../test/known/list.csv) points to those that are still open. [`reviews`](reviews) has second readings and trials, by models that had not written the code.
 
 ## The tree and its proofs
 
-- Paths end in tagged buckets, so an insert seldom reads the disk: [classic-tree](classic-tree.md), [tree](tree.md), [tree-hashing](tree-hashing.md), [large-subtrees](large-subtrees.md).
-- Replicas and certifiers insert with the same code: [tree-witnesses](tree-witnesses.md).
-- Each format has one encoding, and two verifiers must agree on it: [formats](formats.md), [typescript-sdk](typescript-sdk.md), [same-verdicts](same-verdicts.md), [bundles](bundles.md).
-- Signatures are checked in batches, by every seat and replica: [signatures](signatures.md), [p256](p256.md), [cheaper-checks](cheaper-checks.md), [forgers-apart](forgers-apart.md).
-- A spend may sign its last round: [last-round](last-round.md).
-- A proof needs five signers who still sit: [retired-keys](retired-keys.md), [five-sitting-signers](five-sitting-signers.md), [whom-nodes-believe](whom-nodes-believe.md), [erasing-retired-keys](erasing-retired-keys.md).
-- An import stops at the first doubt: [genesis](genesis.md), [strict-import](strict-import.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| The tree's shape | Paths end in buckets of tags, so an insert seldom reads the disk | A classic sparse Merkle tree | [classic-tree](classic-tree.md), [tree](tree.md), [tree-hashing](tree-hashing.md), [tree-witnesses](tree-witnesses.md) |
+| Memory for a huge subtree | One arena, compacted in zones of 2 MiB | Free lists; an arena for each part | [large-subtrees](large-subtrees.md) |
+| Public formats | One encoding for each, and two verifiers that must give the same verdicts | A PKI library for the second verifier | [formats](formats.md), [typescript-sdk](typescript-sdk.md), [same-verdicts](same-verdicts.md) |
+| Several proofs at once | A bundle at one round, with shared siblings | Each SDK repeating lookups until their rounds agree | [bundles](bundles.md) |
+| Checking signatures | Vectorised batches, with a known forger's spends checked apart | Wider windows; complete addition formulas for P-256 | [signatures](signatures.md), [p256](p256.md), [cheaper-checks](cheaper-checks.md), [forgers-apart](forgers-apart.md) |
+| Showing that a spend has failed for good | The owner may sign a last round | Leaving every signature valid for ever | [last-round](last-round.md) |
+| Retired certifiers' keys | A proof needs five signers who are still in the committee, and gets late votes so that it lasts | Three such signers; a list of abandoned rounds; a lease from five certifiers | [retired-keys](retired-keys.md), [five-sitting-signers](five-sitting-signers.md), [whom-nodes-believe](whom-nodes-believe.md), [erasing-retired-keys](erasing-retired-keys.md) |
+| Importing a spent list | Refuse at the first doubtful line | Guessing at quotes, widths and columns | [genesis](genesis.md), [strict-import](strict-import.md) |
 
 ## The log and certification
 
-- The tree is a function of the logs and the certified cuts, and the committee witnesses each log: [log](log.md), [replica](replica.md), [former-keys-and-terms](former-keys-and-terms.md), [signed-cuts](signed-cuts.md).
-- Certifiers vote under ballots, and none leads: [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md).
-- Limits count seconds, so that rounds can be short: [short-rounds](short-rounds.md). A chance delay costs no last step: [lost-last-steps](lost-last-steps.md). A new leader gets through its backlog: [a-new-leaders-backlog](a-new-leaders-backlog.md).
-- Five seats check a busy shard, and a far site gets one copy: [five-seats-check](five-seats-check.md), [bytes-between-sites](bytes-between-sites.md).
-- A round is built and attested in steps while it is open: [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md).
-- Any of seven replicas may sequence, under a lease: [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md), [the-records-quorums](the-records-quorums.md).
-- A busy shard logs nine batches a round: [timed-batches](timed-batches.md).
-- A seat may check on many machines: [checkers](checkers.md), [revoking-keys](revoking-keys.md).
-- Nodes keep one connection for each peer and lane, and say little when idle: [transport](transport.md), [peer-limits](peer-limits.md), [a-quiet-network](a-quiet-network.md), [dead-addresses-and-throttled-buckets](dead-addresses-and-throttled-buckets.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Replicas that return on old disks | Raft, with the certifiers storing each term and commit point | Requiring the highest mark of all, which one unfinished mark would turn into an outage | [log](log.md), [replica](replica.md) |
+| Old keys and huge terms | One certifier is believed only about current keys, and no term passes the clock | A fixed highest term; never believing an old key | [former-keys-and-terms](former-keys-and-terms.md), [forgetting-former-keys](forgetting-former-keys.md) |
+| A leader that lies | Marks name a running hash of the log, and certifiers sign their acknowledgements | A sum of hashes; a second phase on every spend; both followers acknowledging | [marks-bind-the-entries](marks-bind-the-entries.md), [a-leaders-own-term](a-leaders-own-term.md), [marks-and-signers](reviews/marks-and-signers.md) |
+| Followers' checks of signatures | Only small entries, and others on doubt | Checking all; checking a sample | [checking-on-doubt](checking-on-doubt.md) |
+| Certifying a round | Ballots with prepare, lock and commit votes | One signature a round, which cannot survive a failed attempt | [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md) |
+| Who chooses a cut | The shard signs its whole share of the round | Voters comparing it with their marks; putting it in the attestation | [signed-cuts](signed-cuts.md) |
+| The work at a round's close | Build and attest the slice in steps while the round is open | An early witness, and the final one as a difference | [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md), [lost-last-steps](lost-last-steps.md) |
+| Who checks a slice | Five certifiers, with two in reserve, and one copy for each distant site | All seven; five with no reserve, which nearly doubled the p99; three attestations | [five-seats-check](five-seats-check.md), [bytes-between-sites](bytes-between-sites.md) |
+| Who sequences | Any replica of the first shards, under the certifiers' lease | Shard 0's leader; certifiers taking turns | [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md), [the-records-quorums](the-records-quorums.md) |
+| Batching a busy shard's log | Nine timed batches a round | Larger entries, which lengthened the p99 | [timed-batches](timed-batches.md) |
+| Short rounds | Limits count seconds, but the deadline stays ten rounds | A deadline of ten seconds | [short-rounds](short-rounds.md) |
+| A certifier on many machines | Checkers carry a signed licence, and keys are revoked one by one | Lists of checkers that must spread first | [checkers](checkers.md), [revoking-keys](revoking-keys.md) |
+| Links between nodes | One connection for each peer and lane, quiet when idle | Timed reads; timer slack; dialling addresses in turn | [transport](transport.md), [peer-limits](peer-limits.md), [a-quiet-network](a-quiet-network.md), [dead-addresses-and-throttled-buckets](dead-addresses-and-throttled-buckets.md) |
 
 ## Storage and the archive
 
-- Leaves are merged at a level rate: [leaf-store](leaf-store.md), [large-shards](large-shards.md), [old-states](old-states.md).
-- A replica starts from an outline, or copies from a peer: [quick-restart](quick-restart.md), [batched-copies](batched-copies.md), [large-copies](large-copies.md).
-- The seats replace a dead replica by themselves: [unattended-repair](unattended-repair.md), [clients-under-repairs](reviews/clients-under-repairs.md).
-- Every replica keeps every round: [history](history.md), [old-cuts](old-cuts.md), [roots-of-a-split](roots-of-a-split.md).
-- Seats sync what proves a dead shard's spends before those are accepted: [evidence-from-witnesses](evidence-from-witnesses.md), [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md).
-- The log writes its last batches twice: [log-files](log-files.md), [last-batch](last-batch.md).
-- Small damage costs little, and a failed read deletes nothing: [damaged-disks](damaged-disks.md), [failed-reads](failed-reads.md), [kept-sizes](kept-sizes.md).
-- The archive is written from the log, read back, and pruned: [archive](archive.md), [archive-read-back](archive-read-back.md), [pruning](pruning.md), [archive-requests](archive-requests.md), [one-kind-of-pack](one-kind-of-pack.md), [idle-listings](idle-listings.md).
-- A lost shard gets a new log, and never an earlier round: [restart](restart.md), [recover](recover.md), [reading-a-damaged-archive](reading-a-damaged-archive.md), [recovery-through-a-power-cut](recovery-through-a-power-cut.md), [a-recovery-keeps-the-record](a-recovery-keeps-the-record.md).
-- Another process takes a running replica's backup: [backup](backup.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Storing leaves | Sorted runs, merged in pieces at a level rate, and read with `io_submit` | Merges in one go; a thread for each read | [leaf-store](leaf-store.md), [large-shards](large-shards.md), [old-states](old-states.md) |
+| A quick start | A log of changed buckets, with a sweep | An image of the tree every 10 s, or every minute | [quick-restart](quick-restart.md) |
+| Copying a shard | The learner pulls, and flushes once a second | A source that streams, from which no peer could take over | [batched-copies](batched-copies.md), [large-copies](large-copies.md) |
+| Keeping every round | Records without subtree roots, and cuts as differences | A background compactor; old cuts only in the archive | [history](history.md), [old-cuts](old-cuts.md), [roots-of-a-split](roots-of-a-split.md) |
+| Proofs while a shard is down | Certifiers sync the witnesses before a spend is accepted | An absence proof for each spend; evidence only in memory | [evidence-from-witnesses](evidence-from-witnesses.md), [evidence-on-disk](evidence-on-disk.md), [entries-before-their-marks](entries-before-their-marks.md) |
+| Telling damage from a torn write | The log writes its last batches twice | Stamped sectors; parity; a second sync | [log-files](log-files.md), [last-batch](last-batch.md) |
+| Unreadable sectors | Retry block by block, and delete nothing | Reading a bad block as zeros; rewriting it at once | [damaged-disks](damaged-disks.md), [failed-reads](failed-reads.md), [kept-sizes](kept-sizes.md) |
+| Writing the archive | From the log, which is kept until it has been read back | Giving up signed spends when the archive is down | [archive](archive.md), [archive-read-back](archive-read-back.md) |
+| Bounding the archive | Old objects are copied, byte for byte, into packs | Merging runs under one name; leases for readers | [pruning](pruning.md), [archive-requests](archive-requests.md), [one-kind-of-pack](one-kind-of-pack.md), [idle-listings](idle-listings.md) |
+| A shard that loses every disk | A new log, never an earlier round. The command completes the archive, and replicas load only that | The command building each data folder; holding proofs until a round is archived | [restart](restart.md), [recover](recover.md), [reading-a-damaged-archive](reading-a-damaged-archive.md), [recovery-through-a-power-cut](recovery-through-a-power-cut.md), [a-recovery-keeps-the-record](a-recovery-keeps-the-record.md) |
+| Backing up a running replica | Another process reads it, and the replica keeps no state for that | Pinning blocks for a copy of the files | [backup](backup.md) |
 
-## Rollback
+## Old and lost disks
 
-- After a full stop, nodes wait for every node and the archive: [going-back](going-back.md), [going-back-unseen](going-back-unseen.md).
-- A certifier on doubtful data needs four intact seats: [four-intact-seats](four-intact-seats.md), [a-restored-seat-beside-two-liars](a-restored-seat-beside-two-liars.md).
-- A wiped seat rejoins in a new generation, so no quorum counts what it has forgotten: [generations](generations.md), and before that [forgotten-answers](forgotten-answers.md).
-- The seats certify a chain of rosters: [certified-rosters](certified-rosters.md).
-- Machines join with keys of their own: [joining](joining.md).
-- The operator signs a desired state, and the seats take the steps: [a-desired-state](a-desired-state.md).
-- The target, run on many machines: [the-target-on-many-machines](the-target-on-many-machines.md).
-- Marks name a running hash of the log: [marks-bind-the-entries](marks-bind-the-entries.md).
-- Seats sign their notes, and a leader cannot undo its own term: [a-leaders-own-term](a-leaders-own-term.md), [marks-and-signers](reviews/marks-and-signers.md).
-- Followers check signatures only on doubt: [checking-on-doubt](checking-on-doubt.md).
-- Starting on a quorum is off by default: [starting-on-a-quorum](starting-on-a-quorum.md).
-- A client that holds a later round stops the network: [witnessed-rounds](witnessed-rounds.md), [clients-as-witnesses](clients-as-witnesses.md), [linking-in-the-answer](linking-in-the-answer.md), [waiting-for-the-saved-round](waiting-for-the-saved-round.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Starting after a full stop | Wait for every node and the archive | Asking only the archive; announcing rounds with no wait | [going-back](going-back.md), [going-back-unseen](going-back-unseen.md) |
+| Starting with a machine dead | A quorum start that each certifier approves, off by default | A field in the roster; four intact certifiers | [starting-on-a-quorum](starting-on-a-quorum.md) |
+| A certifier that has lost its disk | It rejoins in a new generation, after five briefings | Voting after four peers, or after five, each of which forks in the model; crash vectors | [certified-rosters](certified-rosters.md), [generations](generations.md) |
+| A certifier on an unnoticed snapshot | Every start merges the locks of four intact certifiers | Narrowing each exception separately | [four-intact-seats](four-intact-seats.md) |
+| A rollback of the whole network | A client that holds a later round stops it. Each answer links that round with four bytes | A consistency proof for each answer; reading the saved round late | [witnessed-rounds](witnessed-rounds.md), [clients-as-witnesses](clients-as-witnesses.md), [linking-in-the-answer](linking-in-the-answer.md), [waiting-for-the-saved-round](waiting-for-the-saved-round.md) |
 
 ## Overload and slow machines
 
-- The healthiest replica leads: [one-policy-for-the-lead](one-policy-for-the-lead.md), [failover](failover.md).
-- A leader admits by how long work waits, and gateways refuse its excess: [shard-floods](shard-floods.md), [slow-committee](slow-committee.md), [catching-up](catching-up.md), [overload-on-two-cores](overload-on-two-cores.md), [overload-against-the-release](overload-against-the-release.md).
-- Gateways and clients bound the requests in flight: [capacity](capacity.md), [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md).
-- Refusals fall on the callers who cost most: [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md).
-- Questions about an accepted spend still pass: [asking-again](asking-again.md), [accepted-questions](accepted-questions.md).
-- A crowd of phones waits for turns, at another address if need be: [turns](turns.md), [turns-and-refusals](reviews/turns-and-refusals.md).
-- A gateway paces its proofs, and admits less when its link is full: [pacing-proofs](pacing-proofs.md), [full-link](full-link.md), [a-smaller-rule-for-a-full-link](a-smaller-rule-for-a-full-link.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Who leads a shard | One score of health, whatever the cause | A rule for each cause | [one-policy-for-the-lead](one-policy-for-the-lead.md), [failover](failover.md), [a-new-leaders-backlog](a-new-leaders-backlog.md) |
+| Admission at a shard | Go by how long work waits, and have gateways refuse the excess | An on-off threshold; refusing at the leader | [shard-floods](shard-floods.md), [slow-committee](slow-committee.md), [overload-on-two-cores](overload-on-two-cores.md), [overload-against-the-release](overload-against-the-release.md) |
+| The backlog after an outage | One state of catching up, with a fading allowance | Ending it after one calm second | [catching-up](catching-up.md) |
+| Admission at a gateway | Always a rate, and a window once something is late | A rate alone; a window alone | [capacity](capacity.md), [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md) |
+| Who is refused | The callers who cost most | A queue or a bucket for each caller | [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md) |
+| Polls of an accepted spend | They pass an overload, and a follower vouches for them | Receipts from clients; telling every gateway of every spend | [asking-again](asking-again.md), [accepted-questions](accepted-questions.md) |
+| A crowd of phones | Numbered tickets, at a second address if need be | Tickets that hold a time; a ticket in the Hello | [turns](turns.md), [turns-and-refusals](reviews/turns-and-refusals.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md) |
+| A round's burst of proofs | Send them oldest first, at a pace, and tell each phone when to expect its own | Either half alone | [pacing-proofs](pacing-proofs.md) |
+| Noticing a full link | The quickest time from Key to Request, together with repeats | The shards' reply times; repeats alone | [full-link](full-link.md), [a-smaller-rule-for-a-full-link](a-smaller-rule-for-a-full-link.md) |
 
 ## Gateways and clients
 
-- Every carrier submits to one intake: [client-carriers](client-carriers.md), [gateway](gateway.md), [gateway-layout](gateway-layout.md), [dispatch-states](dispatch-states.md), [single-calls](single-calls.md), [https-connections](https-connections.md).
-- A phone's spend is one sealed datagram: [sealed-datagram](sealed-datagram.md), [four-datagrams](four-datagrams.md).
-- Every right comes from a token: [gateway-access](gateway-access.md), [device-tokens](device-tokens.md), [charging-a-bundle](charging-a-bundle.md).
-- One state machine decides retries, from one budget: [silent-gateways](silent-gateways.md), [one-machine-for-a-request](one-machine-for-a-request.md), [typescript-state-machine](typescript-state-machine.md), [client-load](client-load.md).
-- Five seats confirm each *unspent*: [confirmed-lookups](confirmed-lookups.md), [confirmed-answers-in-the-client](confirmed-answers-in-the-client.md), [marks-in-the-poll](marks-in-the-poll.md).
-- *Refused* rests on the wallet's own record: [what-a-client-can-say](what-a-client-can-say.md), [record-of-sends](record-of-sends.md), [typescript-guards](typescript-guards.md), [what-a-record-can-vouch-for](what-a-record-can-vouch-for.md).
-- Only a certified receipt opens a gate: [gate-receipts](gate-receipts.md), [phones-half-of-a-scan](phones-half-of-a-scan.md).
-- Payments and swaps are the clients' rules: [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [links-and-passes](links-and-passes.md), [paying-an-account](paying-an-account.md), [killing-wallets-at-every-store-call](killing-wallets-at-every-store-call.md).
-- The SDKs take lists and dates: [lists-and-dates](lists-and-dates.md).
-- The explorer is an ordinary client: [explorer](explorer.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Carrying requests | Calls, streams and datagrams share one intake | Only gRPC, which cost half as much again as a WebSocket | [client-carriers](client-carriers.md), [gateway](gateway.md), [gateway-layout](gateway-layout.md), [dispatch-states](dispatch-states.md), [single-calls](single-calls.md), [https-connections](https-connections.md) |
+| A phone's spend | One sealed datagram | HTTPS, at about ten times the cost; aggregated signatures | [sealed-datagram](sealed-datagram.md), [four-datagrams](four-datagrams.md) |
+| Access | Every right comes from a token, and phones get their maker's JWT | A token for every lookup; a shared MAC key; CWT | [gateway-access](gateway-access.md), [device-tokens](device-tokens.md), [charging-a-bundle](charging-a-bundle.md) |
+| Retries | One state machine with one budget, and probes for silent gateways | Going by how long a spend has waited; faster heartbeats | [silent-gateways](silent-gateways.md), [one-machine-for-a-request](one-machine-for-a-request.md), [typescript-state-machine](typescript-state-machine.md), [client-load](client-load.md) |
+| A current *unspent* | Five certifiers sign the lookup's nonce, in a poll that also carries their marks | Trusting dates; a nonce with every spend | [confirmed-lookups](confirmed-lookups.md), [confirmed-answers-in-the-client](confirmed-answers-in-the-client.md), [marks-in-the-poll](marks-in-the-poll.md) |
+| Saying *refused* or *expired* | The wallet's own record must account for every try | The leader signing each acceptance; asking a second gateway | [what-a-client-can-say](what-a-client-can-say.md), [record-of-sends](record-of-sends.md), [typescript-guards](typescript-guards.md), [what-a-record-can-vouch-for](what-a-record-can-vouch-for.md) |
+| Admitting a ticket once | Only a certified receipt opens the gate, and the phone builds what it signs | Opening on *accepted*; trusting the reader's payload | [gate-receipts](gate-receipts.md), [phones-half-of-a-scan](phones-half-of-a-scan.md) |
+| Paying with several vouchers | The leaves' rounds decide a deal, so no server changes | Two-phase commit between shards; a deciding state | [vouchers-and-deals](vouchers-and-deals.md), [vouchers-in-typescript](vouchers-in-typescript.md), [links-and-passes](links-and-passes.md), [paying-an-account](paying-an-account.md), [killing-wallets-at-every-store-call](killing-wallets-at-every-store-call.md) |
+| Long lists | `ProveAll` packs the answers of a stream into bundles | Calls for bundles, side by side | [lists-and-dates](lists-and-dates.md) |
+| The explorer | An ordinary client, with its bundle committed | A page that sends spends to measure waits | [explorer](explorer.md) |
 
 ## Operating
 
-- A signed roster names the nodes: [changing-a-network](changing-a-network.md), [growing-a-shard](growing-a-shard.md), [doubling](doubling.md), [changes-that-fail](changes-that-fail.md), [forgetting-former-keys](forgetting-former-keys.md).
-- A key in a hardware module signs votes first, and licenses a key in memory for the rest: [keys-in-agents](keys-in-agents.md).
-- The operator's key changes only by a file on each node: [operator-keys](operator-keys.md), [five-seats-confirm-a-roster](five-seats-confirm-a-roster.md).
-- Five certifiers must consent to a new key or address: [consent](consent.md), [cancelling-a-replacement](cancelling-a-replacement.md), [moving-a-certifier](moving-a-certifier.md).
-- Outlasting the loss of a site takes four: [four-sites](four-sites.md), [the-wait-across-sites](the-wait-across-sites.md), [cold-links-and-a-hasty-refusal](cold-links-and-a-hasty-refusal.md), [trimming-the-calm-wait](trimming-the-calm-wait.md).
-- An upgrade switches every node at one round: [switching-programs](switching-programs.md), [switching-under-load](switching-under-load.md), [work-set-aside](work-set-aside.md).
-- A node caps its own memory, and can run from a read-only folder: [processes](processes.md), [containers](containers.md).
-- `status` names the cause of each problem: [diagnosis](diagnosis.md), [advice-and-pages](advice-and-pages.md).
-- Nodes export their health and a forecast of growth: [monitoring](monitoring.md), [days-until-full](days-until-full.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Who is in the network | A signed roster, on which the certifiers agree in a chain of its own | Files edited by hand; shard 0's log; the operator's signature alone | [changing-a-network](changing-a-network.md), [five-seats-confirm-a-roster](five-seats-confirm-a-roster.md), [certified-rosters](certified-rosters.md), [changes-by-the-chain](changes-by-the-chain.md), [changes-that-fail](changes-that-fail.md) |
+| Changes of several steps | The operator signs a desired state, and the certifiers take the steps | A command that must keep running with the key | [a-desired-state](a-desired-state.md), [growing-a-shard](growing-a-shard.md), [doubling](doubling.md) |
+| A dead replica | A learner copies the log, the old place is closed, and the certifiers promote the learner | Promoting at once, and undoing it if a mark is lost | [unattended-repair](unattended-repair.md), [clients-under-repairs](reviews/clients-under-repairs.md) |
+| New machines' keys | Each machine offers fresh keys, signed by its own | A list made in advance; derived keys | [joining](joining.md) |
+| A stolen operator's key | A file that the owner places by hand names the new key | The old key signing the new; a second offline key | [operator-keys](operator-keys.md) |
+| Keys in hardware | The module signs votes, and licenses a key in memory for the rest | A job for every signature | [keys-in-agents](keys-in-agents.md) |
+| Replacing or moving a certifier | Five others consent, and a lease from four peers stops the old process | Peers refusing its connections; a handover to the same committee | [consent](consent.md), [cancelling-a-replacement](cancelling-a-replacement.md), [moving-a-certifier](moving-a-certifier.md) |
+| Losing a site | Four sites, and commands refuse a layout that newly depends on one | Counting quorums by site | [four-sites](four-sites.md), [the-wait-across-sites](the-wait-across-sites.md), [cold-links-and-a-hasty-refusal](cold-links-and-a-hasty-refusal.md), [trimming-the-calm-wait](trimming-the-calm-wait.md) |
+| Upgrades | Every node switches at one round, and the old process stays as the parent | `exec` in place; always running under a parent | [switching-programs](switching-programs.md), [switching-under-load](switching-under-load.md), [work-set-aside](work-set-aside.md) |
+| Containers | A node caps its own memory, and moves changing files under `data/` if its folder is read-only | Copying the folder at each start | [processes](processes.md), [containers](containers.md) |
+| Diagnosis | Each node reports only what is out of bounds, and `status` names the cause | Every timing in each status; a survey on request | [diagnosis](diagnosis.md), [advice-and-pages](advice-and-pages.md), [monitoring](monitoring.md) |
+| Forecasting a full shard | From the certified headers | Prometheus's `predict_linear`; stored samples | [days-until-full](days-until-full.md) |
 
 ## Code and tests
 
-- Folders are layers, and each has one job: [taking-the-replica-apart](taking-the-replica-apart.md), [splitting-the-operator](splitting-the-operator.md), [a-newcomers-walk](reviews/a-newcomers-walk.md).
-- The real nodes run on a simulated clock: [simulation](simulation.md), [replayer](replayer.md), [rules-under-load](rules-under-load.md), [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [the-quick-run](the-quick-run.md), [chance-failures](chance-failures.md).
-- A checker that shares no code judges real faults: [fault-tests](fault-tests.md), [promise-check](promise-check.md).
-- Other systems' failures, and planted bugs, test the tests: [known-failures](known-failures.md), [planted-bugs-that-were-missed](planted-bugs-that-were-missed.md), [last-seeds](last-seeds.md).
-- What the code assumes of others is written down: [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md).
+| Decision | What won | What lost | Entries |
+|---|---|---|---|
+| Dividing the code | Packages by lifetime, in layers | One large type split by file; a goroutine for each part | [taking-the-replica-apart](taking-the-replica-apart.md), [splitting-the-operator](splitting-the-operator.md), [a-newcomers-walk](reviews/a-newcomers-walk.md) |
+| Finding rare faults | The real nodes run on a simulated clock, and the checks watch the wire | Relying on regression seeds, which drift; planted bugs replaced them | [simulation](simulation.md), [replayer](replayer.md), [last-seeds](last-seeds.md), [planted-bugs-that-were-missed](planted-bugs-that-were-missed.md), [known-failures](known-failures.md) |
+| Simulating load | One spend stands for 128, and each rule is taken away to see if it is needed | Scaling only a spend's cost | [rules-under-load](rules-under-load.md) |
+| Tests of whole networks | One process for each test, on a simulated clock | Real processes with a tuned runtime | [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [chance-failures](chance-failures.md) |
+| A quick default run | Plain `go test` is quick, and any `-run` pattern runs every case | `-short`; a build tag; an environment variable | [the-quick-run](the-quick-run.md) |
+| Checking the promises | A checker that shares no code judges what clients saw under real faults | Turning retries off in tests | [fault-tests](fault-tests.md), [promise-check](promise-check.md) |
+| What is assumed | It is written down, with the holes that stay | Closing each hole at the cost of a promise | [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md) |
+| The manual | Four parts, in the field's usual words, with tests of every link and flag | Short pages in a private vocabulary | [the-manual-in-four-parts](the-manual-in-four-parts.md) |
 
 ## Measurements
 
-- One machine: [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [what-the-fixes-cost](what-the-fixes-cost.md), [what-closing-the-losses-cost](what-closing-the-losses-cost.md).
-- The cost of a spend: [where-the-time-goes](where-the-time-goes.md), [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md), [replica-cycles](replica-cycles.md), [what-replicas-and-seats-cost](what-replicas-and-seats-cost.md), [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md), [cost-of-the-fixes](cost-of-the-fixes.md), [its review](reviews/cheaper-replicas-and-seats.md).
-- Many machines: [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md).
-- The load generator: [bench](bench.md), [uneven-traffic](uneven-traffic.md), [bench-phones](bench-phones.md).
+These entries time the code of their day. [Performance](../docs/reference/performance.md) has today's figures.
+
+| Subject | Entries |
+|---|---|
+| Many machines | [where-the-time-goes](where-the-time-goes.md), [the-target-on-many-machines](the-target-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md) |
+| One machine | [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md) |
+| A gateway's cost | [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md) |
+| Replicas' and certifiers' cost | [replica-cycles](replica-cycles.md), [what-replicas-and-seats-cost](what-replicas-and-seats-cost.md), [cheaper-replicas-and-seats](reviews/cheaper-replicas-and-seats.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md) |
+| A spend's whole cost | [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md) |
+| What safety fixes cost | [what-the-fixes-cost](what-the-fixes-cost.md), [what-closing-the-losses-cost](what-closing-the-losses-cost.md), [cost-of-the-fixes](cost-of-the-fixes.md) |
+| The load generator | [bench](bench.md), [uneven-traffic](uneven-traffic.md), [bench-phones](bench-phones.md) |
 
 ## Decisions that were replaced
 
@@ -115,3 +155,4 @@ Each entry records one decision: the problem, the options with their figures, an
 | [pending-from-the-marks](pending-from-the-marks.md) | [marks-in-the-poll](marks-in-the-poll.md) |
 | [gate](gate.md) | [gate-receipts](gate-receipts.md) |
 | [example-invoices](example-invoices.md) | [vouchers-and-deals](vouchers-and-deals.md) |
+| [forgotten-answers](forgotten-answers.md), [a-restored-seat-beside-two-liars](a-restored-seat-beside-two-liars.md) | [generations](generations.md) |
