@@ -8,7 +8,7 @@ import (
 
 // Problem is one cause of trouble in the network, in a gateway's opinion.
 type Problem struct {
-	Kind     string   `json:"kind"`          // such as disk_slow; the runbook lists them
+	Kind     string   `json:"kind"`          // such as disk_slow; docs/reference/problems.md lists them
 	Severity string   `json:"severity"`      // critical (spends are refused or late) or warning
 	Node     string   `json:"node,omitzero"` // the node at fault, if there is just one, or one end of a link
 	Nodes    []string `json:"nodes,omitzero"`

@@ -4,7 +4,7 @@
 #   docker run --rm keelstone demo
 #   docker run -d --network host --user "$(id -u):$(id -g)" -v "$PWD/gateway-0:/node" keelstone node /node
 #
-# docs/operating.md covers read-only folders, memory limits and Kubernetes.
+# docs/tasks/kubernetes.md covers read-only folders, memory limits and Kubernetes.
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

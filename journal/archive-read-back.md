@@ -55,7 +55,7 @@ Processor time of one test process, three runs, with a folder on a 32-core machi
 | Reading a round of 150,000 spends back twice | 33 to 48 ms |
 | Checking a base of 781,250 leaves, with the scan and hashing of the replica's own | 295 to 331 ns a leaf |
 
-The rates and times in [the manual](../docs/archive.md#reading-back-and-mending) are calculated from these and the constants. The effect on a spend's wait under load was not measured, nor was TLS to a real S3 server.
+The rates and times in [the manual](../docs/design/archive.md#reading-back-and-repairing) are calculated from these and the constants. The effect on a spend's wait under load was not measured, nor was TLS to a real S3 server.
 
 ## What the simulation found
 

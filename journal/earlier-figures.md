@@ -2,7 +2,7 @@
 
 The manual held these until [newer runs](../docs/reference/performance.md) replaced them. Several cases have not been run since.
 
-The figure that matters is the wait from a spend's scheduled send to its verified proof, under open-loop load. A refusal counts as an endless wait. The load is [`bench`'s default mix](../docs/bench.md), safety settings are the defaults, and no run had a wrong answer. Unless a section names its commit, the figures are from the fourth release, 87f357c, or earlier ones.
+The figure that matters is the wait from a spend's scheduled send to its verified proof, under open-loop load. A refusal counts as an endless wait. The load is [`bench`'s default mix](../docs/reference/bench.md), safety settings are the defaults, and no run had a wrong answer. Unless a section names its commit, the figures are from the fourth release, 87f357c, or earlier ones.
 
 ## One machine, 150,000 spends a second
 
@@ -18,7 +18,7 @@ That takes 60 GB of disk, and `up` is ready in about a minute. Each figure is on
 | No fault | 200M | **1,068 ms** | None |
 | Beside other work that keeps 8 cores busy | 200M | 1,231 ms | None |
 | The leader's syncs take 1.8 s | 10M | 1,674 ms | None |
-| With an [archive](../docs/archive.md) in a folder | 10M | 1,088 ms | None |
+| With an [archive](../docs/design/archive.md) in a folder | 10M | 1,088 ms | None |
 | Half the owners on P-256 | 10M | 1,114 ms | None |
 
 With no fault the leader takes 4.1 cores, each follower 1.3, each certifier 0.8, each gateway 1.5 and `bench` 6. That leaves this machine little for catching up after a fault.
@@ -58,7 +58,7 @@ These runs alternate 90694c0 with 9f212ad on that machine, with the archive on. 
 
 ## Against the fourth release
 
-Since 87f357c, seats [sync each spend](../docs/archive.md#until-a-round-is-archived) for an archive that is on by default, and followers check every signature. These runs alternate that release with 8f14d51, each with its defaults, on a machine of 32 Zen 3 cores (AVX2 only) that ran nothing else.
+Since 87f357c, seats [sync each spend](../docs/design/archive.md#until-a-round-is-archived) for an archive that is on by default, and followers check every signature. These runs alternate that release with 8f14d51, each with its defaults, on a machine of 32 Zen 3 cores (AVX2 only) that ran nothing else.
 
     go build -tags faults -o bin/keelstone ./cmd/keelstone
     go run ./benchmarks/run -seed 1 -up '--leaves 20000000 --gateways 3 --memory-cap 2GiB' \
@@ -117,7 +117,7 @@ Twelve virtual machines with 64 such cores ran four shards and `bench`, at 60,00
 | A gateway and a follower go silent | 1,132 |
 | Two of shard 0's five replicas go silent, its leader among them | 1,531 |
 | Two of shard 1's three go silent, which stops that shard. The other shards, with `bench` starved by its own retries | 2,391 |
-| Eight shards at 50,000 a second, two [checkers](../docs/checkers.md) a seat. Two seats go silent, and then a checker in three others. The worst second | 1,490 |
+| Eight shards at 50,000 a second, two [checkers](../docs/tasks/checkers.md) a seat. Two seats go silent, and then a checker in three others. The worst second | 1,490 |
 
 ## Restarts, backups and recovery
 
@@ -126,7 +126,7 @@ Twelve virtual machines with 64 such cores ran four shards and `bench`, at 60,00
 | A killed replica is ready, on the one machine at peak load | 7 to 10 s |
 | All three are killed, and proofs come again | 7 s |
 | A start with no [outline](../docs/design/storage.md#the-outline), which reads every leaf | 15 to 27 s |
-| Shard 0 loses every disk at 35,000 a second, and [`recover`](../docs/archive.md#recover-a-lost-shard) ends. Three new replicas read one S3 server | 213 s |
+| Shard 0 loses every disk at 35,000 a second, and [`recover`](../docs/tasks/recover-a-shard.md) ends. Three new replicas read one S3 server | 213 s |
 
 A shard of 3M leaves is recovered in 31 to 35 s. A gateway or two certifiers are ready in 0.2 s. A backup of a follower ran at 58 MB/s, and added 16 ms to the p99.
 

@@ -56,7 +56,7 @@ Three cases that were left here have since been fixed, but for the corners that 
 
 ## Cost
 
-- Two bad sectors in one slot of a certifier's votes or marks now stop the node until its operator [moves the data aside](../docs/runbook.md#keelstonedatadamaged). That slot may hold its newest vote, and a node that went on from the other could vote twice. So it cannot safely go on by itself. More copies would only raise the number of sectors that it takes.
+- Two bad sectors in one slot of a certifier's votes or marks now stop the node until its operator [moves the data aside](../docs/reference/alerts.md#keelstonedatadamaged). That slot may hold its newest vote, and a node that went on from the other could vote twice. So it cannot safely go on by itself. More copies would only raise the number of sectors that it takes.
 - A subtree is on disk twice while it is replaced, six at a time, and is hashed once more.
 - An entry that the archive lacks and that no replica can ever read holds the log, until the shard refuses spends or the operator runs `archive stop`. No rule can safely release it: the read may yet work, and the entry may be the only copy of its signed spends.
 - Each round adds one unsynced write of 16 bytes, and each start one read of 1 MiB for each segment of the log. Neither was measured.

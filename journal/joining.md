@@ -2,7 +2,7 @@
 
 **The problem.** A review (by a model) ran four sites as an on-call team would. Deploying took 11 copied folders and 20 starts. Replacing a dead machine took 12 steps and three more folders. Every private key but a certifier's was made on the operator's machine, and each successor got a new port, so a repair needed firewall changes at other organisations. Tokens had to be copied to each gateway, and after a split Prometheus watched 20 of 23 nodes. No repair could be unattended, since someone had to carry a key.
 
-**The design** is in [the manual](../docs/machines.md). A machine has one key, which the operator signs into the roster, and one service, which makes its folders match that roster.
+**The design** is in [the manual](../docs/tasks/deploy.md). A machine has one key, which the operator signs into the roster, and one service, which makes its folders match that roster.
 
 ## Where a node's key comes from
 

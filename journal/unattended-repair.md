@@ -2,7 +2,7 @@
 
 ## The problem
 
-A network whose machine died kept serving, one fault from a stop, until somebody ran twelve steps with the offline key. And `move` shut a healthy replica out before its successor had a byte. We wanted the seats to do both, without ever giving up the only copy of an accepted spend. [The manual](../docs/repair.md) has the result.
+A network whose machine died kept serving, one fault from a stop, until somebody ran twelve steps with the offline key. And `move` shut a healthy replica out before its successor had a byte. We wanted the seats to do both, without ever giving up the only copy of an accepted spend. [The manual](../docs/design/repair.md) has the result.
 
 ## A learner is a role
 

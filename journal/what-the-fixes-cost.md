@@ -18,7 +18,7 @@ The same steps ran first at 110,000 a second for 45 s, with 53a62d2. That was a 
 
 ## Keeping spends, by itself
 
-With an archive, each seat [syncs a spend before it attests](../docs/archive.md#until-a-round-is-archived). These runs alternate the fourth release, which did not, with 73e9c73, on an otherwise idle machine of 32 AMD EPYC cores. None refused a spend.
+With an archive, each seat [syncs a spend before it attests](../docs/design/archive.md#until-a-round-is-archived). These runs alternate the fourth release, which did not, with 73e9c73, on an otherwise idle machine of 32 AMD EPYC cores. None refused a spend.
 
     keelstone up --dir net --leaves 5000000 --gateways 3 --archive /path/to/archive
     keelstone bench --network net/network.json --rate 100000 --duration 20s --seed 1

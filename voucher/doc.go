@@ -1,4 +1,4 @@
-// Package voucher is for wallets, tills and issuers. docs/vouchers.md is its guide, and
+// Package voucher is for wallets, tills and issuers. docs/tasks/take-payments.md is its guide, and
 // docs/reference/voucher-format.md gives every byte.
 //
 //	sale, err := till.Invoice(ctx, price)                // the till shows sale.Invoice()

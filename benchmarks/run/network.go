@@ -225,7 +225,7 @@ func (n *network) command(ctx context.Context, result any, args ...string) (*os.
 		cmd = onCores(ctx, n.loadCores, cmp.Or(n.benchBinary, n.binary), cmd.Args[1:]...)
 	}
 	if args[0] == "bench" && n.loadCores == "" {
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", halfTheCores())) // as docs/bench.md advises
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", halfTheCores())) // as docs/reference/bench.md advises
 	}
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr

@@ -4,7 +4,7 @@
 #   manifests.sh IMAGE FOLDER... | kubectl apply --server-side -n NAMESPACE -f -
 #
 # MEMORY (8Gi), CPU (2) and DISK (200Gi for a replica, 2Gi for a gateway, 100Gi otherwise) size the nodes.
-# docs/operating.md says how to make the folders.
+# docs/tasks/kubernetes.md says how to make the folders.
 set -euo pipefail
 here=$(dirname "$0")
 
@@ -40,7 +40,7 @@ check() {
 		((size <= most)) || most=$size largest=$name
 	done
 	((total <= max_secret)) ||
-		fail "$folder/$largest is too large for a secret: put the whole folder on the node's volume, as docs/operating.md says"
+		fail "$folder/$largest is too large for a secret: put the whole folder on the node's volume, as docs/tasks/kubernetes.md says"
 }
 
 secret() {

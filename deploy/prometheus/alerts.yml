@@ -1,4 +1,4 @@
-# Each alert has a section in docs/runbook.md. They need the labels that
+# Each alert has a section in docs/reference/alerts.md. They need the labels that
 # `keelstone targets` gives, and their times suit one-second rounds.
 #
 # An agent on a dead machine sends nothing, not even that its series have ended. So the
@@ -12,7 +12,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No round has been certified for over a minute."
-          runbook: docs/runbook.md#keelstoneroundsstalled
+          runbook: docs/reference/alerts.md#keelstoneroundsstalled
       - alert: KeelstoneQuorumAtRisk
         expr: |
           sum by (network) (
@@ -26,7 +26,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Only {{ $value }} seats are ready and checking, and rounds need five."
-          runbook: docs/runbook.md#keelstonequorumatrisk
+          runbook: docs/reference/alerts.md#keelstonequorumatrisk
       - alert: KeelstoneShardWithoutLeader
         expr: |
           sum by (network, shard) (
@@ -37,7 +37,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader."
-          runbook: docs/runbook.md#keelstoneshardwithoutleader
+          runbook: docs/reference/alerts.md#keelstoneshardwithoutleader
       - alert: KeelstoneShardAtRisk
         # The best-informed gateway counts, since one that is cut off hears no replica.
         # A replica that a change has just started, and that is still copying, is no reason to wake anyone.
@@ -54,14 +54,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no replica to spare."
-          runbook: docs/runbook.md#keelstoneshardatrisk
+          runbook: docs/reference/alerts.md#keelstoneshardatrisk
       - alert: KeelstoneReplicaRepaired
         # The median, since two seats may lie. It outlasts the repair, which may be over before anyone looks.
         expr: quantile by (network) (0.5, max_over_time(keelstone_certifier_repairs[1h]) + increase(keelstone_certifier_repairs_total[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The seats are replacing a silent replica, or have done so in the last hour."
-          runbook: docs/runbook.md#keelstonereplicarepaired
+          runbook: docs/reference/alerts.md#keelstonereplicarepaired
       - alert: KeelstoneRepairStuck
         expr: |
           quantile by (network) (0.5, min_over_time(keelstone_certifier_repairs_blocked[5m])) > 0
@@ -69,21 +69,21 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A silent replica cannot be replaced, or its repair has taken an hour."
-          runbook: docs/runbook.md#keelstonerepairstuck
+          runbook: docs/reference/alerts.md#keelstonerepairstuck
       - alert: KeelstoneNoSpare
         expr: quantile by (network) (0.5, keelstone_certifier_shards_without_spare) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards have a replica whose place no machine could take."
-          runbook: docs/runbook.md#keelstonenospare
+          runbook: docs/reference/alerts.md#keelstonenospare
       - alert: KeelstoneSlowSeat
         expr: quantile by (network, seat) (0.5, last_over_time(keelstone_aggregator_seat_reply_seconds[30s])) > 0.25 < 10
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.seat }} takes {{ $value | humanizeDuration }} to reply to most replicas."
-          runbook: docs/runbook.md#keelstoneslowseat
+          runbook: docs/reference/alerts.md#keelstoneslowseat
       - alert: KeelstoneNoGatewayReady
         expr: |
           sum by (network) (
@@ -94,7 +94,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No gateway is taking spends."
-          runbook: docs/runbook.md#keelstonenogatewayready
+          runbook: docs/reference/alerts.md#keelstonenogatewayready
       - alert: KeelstoneGatewayClosed
         expr: |
           sum without (reason) (rate(keelstone_gateway_refusals_total{reason="unauthorized"}[2m])) > 0
@@ -103,14 +103,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} refuses every spend as unauthorized."
-          runbook: docs/runbook.md#keelstonegatewayclosed
+          runbook: docs/reference/alerts.md#keelstonegatewayclosed
       - alert: KeelstoneGatewayFlooded
         expr: rate(keelstone_gateway_hung_up_total[2m]) + rate(keelstone_gateway_evicted_total[2m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} keeps closing its callers' connections."
-          runbook: docs/runbook.md#keelstonegatewayflooded
+          runbook: docs/reference/alerts.md#keelstonegatewayflooded
       - alert: KeelstoneCallerLimited
         expr: |
           sum by (network, holder, limit) (rate(keelstone_gateway_limited_total{limit=~"rate|quota"}[2m])) > 0
@@ -119,14 +119,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.holder }} keeps meeting its limit: {{ $labels.limit }}."
-          runbook: docs/runbook.md#keelstonecallerlimited
+          runbook: docs/reference/alerts.md#keelstonecallerlimited
       - alert: KeelstoneShardFull
         expr: keelstone_aggregator_refusing == 3
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} refuses spends for lack of memory or disk."
-          runbook: docs/runbook.md#keelstoneshardfull
+          runbook: docs/reference/alerts.md#keelstoneshardfull
       - alert: KeelstoneSpendsFailing
         expr: |
           (
@@ -137,20 +137,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of spends fail for reasons that are not the client's."
-          runbook: docs/runbook.md#keelstonespendsfailing
+          runbook: docs/reference/alerts.md#keelstonespendsfailing
       - alert: KeelstoneSlowProofs
         expr: histogram_quantile(0.99, sum by (network, le) (rate(keelstone_gateway_wait_seconds_bucket[2m]))) > 2
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The p99 wait for a proof is {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#keelstoneslowproofs
+          runbook: docs/reference/alerts.md#keelstoneslowproofs
       - alert: KeelstoneAttemptsFailing
         expr: sum by (network) (increase(keelstone_sequencer_failed_attempts_total[10m])) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Attempts to certify keep failing."
-          runbook: docs/runbook.md#keelstoneattemptsfailing
+          runbook: docs/reference/alerts.md#keelstoneattemptsfailing
 
   - name: keelstone-integrity
     rules:
@@ -160,32 +160,32 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} cannot find any copy of an accepted entry, and has stopped."
-          runbook: docs/runbook.md#keelstoneloglost
+          runbook: docs/reference/alerts.md#keelstoneloglost
       - alert: KeelstoneBadSlice
         expr: increase(keelstone_certifier_bad_slices_total[30m]) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} refused a shard's inserts as wrong."
-          runbook: docs/runbook.md#keelstonebadslice
+          runbook: docs/reference/alerts.md#keelstonebadslice
       - alert: KeelstoneBadCertifier
         expr: max by (network, sender) (increase(keelstone_sequencer_bad_replies_total[30m])) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.sender }} sends replies that do not verify."
-          runbook: docs/runbook.md#keelstonebadcertifier
+          runbook: docs/reference/alerts.md#keelstonebadcertifier
       - alert: KeelstoneSignerFailing
         expr: keelstone_certifier_signer_failing == 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "An agent of {{ $labels.node }} does not sign."
-          runbook: docs/runbook.md#keelstonesignerfailing
+          runbook: docs/reference/alerts.md#keelstonesignerfailing
       - alert: KeelstoneCertifierLostState
         expr: keelstone_certifier_lost_state_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} started on damaged state."
-          runbook: docs/runbook.md#keelstonecertifierloststate
+          runbook: docs/reference/alerts.md#keelstonecertifierloststate
       - alert: KeelstoneDataDamaged
         expr: |
           (
@@ -194,7 +194,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has found damaged data since it started."
-          runbook: docs/runbook.md#keelstonedatadamaged
+          runbook: docs/reference/alerts.md#keelstonedatadamaged
 
   - name: keelstone-nodes
     rules:
@@ -204,7 +204,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Prometheus knows of no Keelstone node."
-          runbook: docs/runbook.md#keelstonenotargets
+          runbook: docs/reference/alerts.md#keelstonenotargets
       - alert: KeelstoneNodeDown
         # An agent on a dead machine reports nothing, so a node that has vanished counts for an hour.
         expr: |
@@ -214,34 +214,34 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} does not answer scrapes."
-          runbook: docs/runbook.md#keelstonenodedown
+          runbook: docs/reference/alerts.md#keelstonenodedown
       - alert: KeelstoneMachineProblem
         expr: keelstone_machine_problems > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.machine }} cannot run a node, or can take no new one."
-          runbook: docs/runbook.md#keelstonemachineproblem
+          runbook: docs/reference/alerts.md#keelstonemachineproblem
       - alert: KeelstoneNodeStuck
         expr: keelstone_node_live == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} is running, but its logic does not answer."
-          runbook: docs/runbook.md#keelstonenodestuck
+          runbook: docs/reference/alerts.md#keelstonenodestuck
       - alert: KeelstoneNodeNotReady
         expr: keelstone_node_ready == 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has not been ready for ten minutes."
-          runbook: docs/runbook.md#keelstonenodenotready
+          runbook: docs/reference/alerts.md#keelstonenodenotready
       - alert: KeelstoneNodeRestarting
         expr: changes(process_start_time_seconds{job="keelstone"}[15m]) > 2
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} keeps restarting."
-          runbook: docs/runbook.md#keelstonenoderestarting
+          runbook: docs/reference/alerts.md#keelstonenoderestarting
       - alert: KeelstoneDiskFilling
         expr: |
           keelstone_node_disk_free_bytes{role!="gateway"} < 2 * 2^30
@@ -251,7 +251,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk (a gateway 256 MiB), or will fill it within six hours."
-          runbook: docs/runbook.md#keelstonediskfilling
+          runbook: docs/reference/alerts.md#keelstonediskfilling
       - alert: KeelstoneShardFilling
         expr: |
           min by (network, shard, resource) (
@@ -262,14 +262,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: 'Shard {{ $labels.shard }} will fill its {{ $labels.resource }} in {{ $value | printf "%.0f" }} days.'
-          runbook: docs/runbook.md#keelstoneshardfilling
+          runbook: docs/reference/alerts.md#keelstoneshardfilling
       - alert: KeelstoneMemoryNearCap
         expr: keelstone_aggregator_memory_bytes / (keelstone_node_memory_cap_bytes > 0) > 0.6
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The tree takes {{ $value | humanizePercentage }} of {{ $labels.node }}'s memory cap."
-          runbook: docs/runbook.md#keelstonememorynearcap
+          runbook: docs/reference/alerts.md#keelstonememorynearcap
       - alert: KeelstoneSlowDisk
         expr: |
           histogram_quantile(0.99, rate(keelstone_log_sync_seconds_bucket[5m])) > 0.1
@@ -278,14 +278,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} takes {{ $value | humanizeDuration }} to sync, at p99."
-          runbook: docs/runbook.md#keelstoneslowdisk
+          runbook: docs/reference/alerts.md#keelstoneslowdisk
       - alert: KeelstonePeerQueueFull
         expr: sum without (lane, reason) (rate(keelstone_transport_dropped_messages_total{reason="queue_full"}[2m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} drops messages that its links cannot carry."
-          runbook: docs/runbook.md#keelstonepeerqueuefull
+          runbook: docs/reference/alerts.md#keelstonepeerqueuefull
       - alert: KeelstoneMixedReleases
         expr: |
           sum without (reason) (rate(keelstone_transport_rejected_connections_total{reason="version"}[2m]))
@@ -294,21 +294,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has a peer of another release."
-          runbook: docs/runbook.md#keelstonemixedreleases
+          runbook: docs/reference/alerts.md#keelstonemixedreleases
       - alert: KeelstonePeerMisbehaving
         expr: rate(keelstone_transport_rejected_connections_total{reason=~"message|slow"}[2m]) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} keeps hanging up on a peer ({{ $labels.reason }})."
-          runbook: docs/runbook.md#keelstonepeermisbehaving
+          runbook: docs/reference/alerts.md#keelstonepeermisbehaving
       - alert: KeelstoneClockSkew
         expr: abs(keelstone_node_time_seconds - timestamp(keelstone_node_time_seconds)) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }}'s clock is {{ $value | humanizeDuration }} from Prometheus's."
-          runbook: docs/runbook.md#keelstoneclockskew
+          runbook: docs/reference/alerts.md#keelstoneclockskew
       # Each version is an alert of its own, so that silencing one hides no other.
       # The second half finds a change that fell in a gap between scrapes.
       - alert: KeelstoneRosterChanged
@@ -321,7 +321,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The roster changed to version {{ $labels.version }}."
-          runbook: docs/runbook.md#keelstonerosterchanged
+          runbook: docs/reference/alerts.md#keelstonerosterchanged
       - alert: KeelstoneUnplannedChange
         # A thief of the operator's key can sign a roster, but cannot write a file of targets.
         # So a node that he replaces stays a target, and is down.
@@ -334,7 +334,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The roster changed, and {{ $value }} nodes that Prometheus still expects are gone."
-          runbook: docs/runbook.md#keelstoneunplannedchange
+          runbook: docs/reference/alerts.md#keelstoneunplannedchange
       - alert: KeelstoneNewHost
         # Discovered targets follow a thief's roster too. But he must then name a host of his own, as no repair does.
         expr: |
@@ -344,90 +344,90 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The roster has a new host, {{ $labels.host }}."
-          runbook: docs/runbook.md#keelstonenewhost
+          runbook: docs/reference/alerts.md#keelstonenewhost
       - alert: KeelstoneRosterBehind
         expr: keelstone_roster_version < on (network) group_left max by (network) (keelstone_roster_version)
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} still uses an old roster."
-          runbook: docs/runbook.md#keelstonerosterbehind
+          runbook: docs/reference/alerts.md#keelstonerosterbehind
       - alert: KeelstoneCertificateExpiring
         expr: (keelstone_gateway_certificate_expiry_seconds > 0) - time() < 21 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }}'s TLS certificate expires in {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#keelstonecertificateexpiring
+          runbook: docs/reference/alerts.md#keelstonecertificateexpiring
       - alert: KeelstoneArchiveMissing
         expr: max by (network) (keelstone_aggregator_archive_missing) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "The network has no archive."
-          runbook: docs/runbook.md#keelstonearchivemissing
+          runbook: docs/reference/alerts.md#keelstonearchivemissing
       - alert: KeelstoneArchiveLagging
         expr: min by (network, shard) (keelstone_aggregator_archive_lag_seconds and keelstone_node_ready == 1) > 60
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "The archive is {{ $value | humanizeDuration }} behind shard {{ $labels.shard }}."
-          runbook: docs/runbook.md#keelstonearchivelagging
+          runbook: docs/reference/alerts.md#keelstonearchivelagging
       - alert: KeelstoneLastSecondsFilling
         expr: max by (network) (keelstone_certifier_kept_bytes / keelstone_certifier_kept_limit_bytes) > 0.1
         labels: {severity: page}
         annotations:
           summary: "Spends that wait for the archive fill {{ $value | humanizePercentage }} of a checker's room."
-          runbook: docs/runbook.md#keelstonelastsecondsfilling
+          runbook: docs/reference/alerts.md#keelstonelastsecondsfilling
       - alert: KeelstoneLastSecondsFull
         expr: max by (network) (keelstone_certifier_kept_short_shards) > 0
         labels: {severity: page}
         annotations:
           summary: "A certifier or checker has no room to keep more spends for the archive."
-          runbook: docs/runbook.md#keelstonelastsecondsfull
+          runbook: docs/reference/alerts.md#keelstonelastsecondsfull
       - alert: KeelstoneArchiveErrors
         expr: increase(keelstone_aggregator_archive_errors_total[5m]) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} keeps failing to use the archive."
-          runbook: docs/runbook.md#keelstonearchiveerrors
+          runbook: docs/reference/alerts.md#keelstonearchiveerrors
       - alert: KeelstoneArchiveWithoutBase
         expr: max by (network, shard) (max_over_time(keelstone_aggregator_archive_baseless_subtrees[5m])) > 0
         for: 2h
         labels: {severity: ticket}
         annotations:
           summary: "The archive has no whole base of shard {{ $labels.shard }}."
-          runbook: docs/runbook.md#keelstonearchivewithoutbase
+          runbook: docs/reference/alerts.md#keelstonearchivewithoutbase
       - alert: KeelstoneArchiveHoles
         expr: max by (network, shard) (increase(keelstone_aggregator_archive_holes_total[1h]) + increase(keelstone_aggregator_archive_gaps_total[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The archive has lost or damaged something of shard {{ $labels.shard }}."
-          runbook: docs/runbook.md#keelstonearchiveholes
+          runbook: docs/reference/alerts.md#keelstonearchiveholes
       - alert: KeelstoneArchiveDamaged
         expr: max by (network, shard) (keelstone_aggregator_archive_damaged) == 1
         for: 30m
         labels: {severity: page}
         annotations:
           summary: "A hole in shard {{ $labels.shard }}'s archive is not mended yet."
-          runbook: docs/runbook.md#keelstonearchivedamaged
+          runbook: docs/reference/alerts.md#keelstonearchivedamaged
       - alert: KeelstoneArchiveFewFiles
         expr: max by (network) (keelstone_aggregator_archive_few_files) == 1
         labels: {severity: ticket}
         annotations:
           summary: "The archive's file system is running out of inodes."
-          runbook: docs/runbook.md#keelstonearchivefewfiles
+          runbook: docs/reference/alerts.md#keelstonearchivefewfiles
       - alert: KeelstoneArchiveNotPruned
         expr: min by (network) (keelstone_aggregator_archive_unpruned_seconds) > 86400
         for: 2h
         labels: {severity: ticket}
         annotations:
           summary: "No prune of the archive has finished for {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#keelstonearchivenotpruned
+          runbook: docs/reference/alerts.md#keelstonearchivenotpruned
       - alert: KeelstoneBackupOld
         expr: time() - max by (network, shard) (keelstone_node_backup_time_seconds{role="aggregator"}) > 2 * 86400
         for: 1h
         labels: {severity: ticket}
         annotations:
           summary: "Shard {{ $labels.shard }} has had no backup for two days."
-          runbook: docs/runbook.md#keelstonebackupold
+          runbook: docs/reference/alerts.md#keelstonebackupold

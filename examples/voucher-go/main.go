@@ -1,5 +1,5 @@
 // Command voucher-go issues vouchers, pays at a till, resells a ticket, restores a wallet
-// from its seed and store, and credits shops. docs/vouchers.md explains each call.
+// from its seed and store, and credits shops. docs/tasks/take-payments.md explains each call.
 //
 //	go run ./examples/voucher-go net/network.json
 package main

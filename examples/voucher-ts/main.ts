@@ -1,5 +1,5 @@
 // Issues vouchers, pays at a till, resells a ticket, restores a wallet from its seed and store, and credits shops.
-// docs/vouchers.md explains each call.
+// docs/tasks/take-payments.md explains each call.
 //
 //     npx tsx examples/voucher-ts/main.ts net/network.json
 

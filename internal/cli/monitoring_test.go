@@ -97,7 +97,7 @@ func TestMonitoringNamesRealMetricsAndLeaksNoSecret(t *testing.T) {
 func requireExported(u *user, metrics string) {
 	selector := regexp.MustCompile(`\b((?:keelstone|process)_[a-z_]*[a-z])\b(?:\{([^}]*)\})?`)
 	matcher := regexp.MustCompile(`(outcome|reason)=~?\\?"([a-z_|]+)`)
-	for _, file := range []string{"deploy/prometheus/alerts.yml", "deploy/grafana/keelstone.json", "docs/runbook.md", "docs/operating.md"} {
+	for _, file := range []string{"deploy/prometheus/alerts.yml", "deploy/grafana/keelstone.json", "docs/reference/alerts.md", "docs/tasks/monitor.md"} {
 		named := selector.FindAllStringSubmatch(u.read("../../"+file), -1)
 		if len(named) == 0 {
 			u.Errorf("%s names no metric", file)
@@ -120,10 +120,10 @@ func requireExported(u *user, metrics string) {
 
 func TestEveryAlertHasARunbook(t *testing.T) {
 	u := newUser(t)
-	rules, runbook := u.read("../../deploy/prometheus/alerts.yml"), u.read("../../docs/runbook.md")
+	rules, runbook := u.read("../../deploy/prometheus/alerts.yml"), u.read("../../docs/reference/alerts.md")
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1)
 	for _, alert := range alerts {
-		if !strings.Contains(runbook, "\n### "+alert[1]+"\n") || !strings.Contains(rules, "runbook.md#"+strings.ToLower(alert[1])+"\n") {
+		if !strings.Contains(runbook, "\n### "+alert[1]+"\n") || !strings.Contains(rules, "docs/reference/alerts.md#"+strings.ToLower(alert[1])+"\n") {
 			t.Errorf("%s has no section, or no link to it", alert[1])
 		}
 	}

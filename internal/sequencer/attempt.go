@@ -111,10 +111,10 @@ func (s *Sequencer) openAfter(interrupted *attempt) {
 		switch {
 		case a.canvass == nil:
 		case a.canvass.Answered.Quorum() && a.unread:
-			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in the runbook", "silent", s.Awaited())
+			s.env.Log.Error("too few candidates show the sequencer's record: see no_record in docs/reference/alerts.md", "silent", s.Awaited())
 			s.fail("no_record")
 		case a.canvass.Answered.Quorum():
-			s.env.Log.Error("the certifiers' locks do not continue this replica's history: see no_base in the runbook",
+			s.env.Log.Error("the certifiers' locks do not continue this replica's history: see no_base in docs/reference/alerts.md",
 				"round", s.latest.Header.Round)
 			s.fail("no_base")
 		default:

@@ -14,4 +14,4 @@ But these steps then certified one state to two payloads, on real processes:
 Without the change the replicas wait for the archive, and the rival is not certified. So it was dropped.
 
 **Why no cleverer test helps.** After step 3, `net.old` is exactly what a plain `mv` leaves, with the same files and stamps, and nothing is at the old path.
-A relative place in the roster, a mark in the archive, or an `archive set` run by `up` would all start it. Only the operator knows which it is, and says so with [`archive set`](../../docs/operating.md#move-a-networks-folder).
+A relative place in the roster, a mark in the archive, or an `archive set` run by `up` would all start it. Only the operator knows which it is, and says so with [`archive set`](../../docs/tasks/move-a-folder.md).

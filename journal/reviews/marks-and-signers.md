@@ -32,7 +32,7 @@ One seed of that theme failed with no faulty agent at all. With a certification 
 ## What held, by reading
 
 - **Late signatures.** Votes leave in the order in which they were decided, and only after their sync. So a briefing covers any that is still being signed. `Awaited` gives none for a statement that has changed.
-- **Warrants.** No reader compares a proof's generation with its own, so a stolen deputy counts for as long as the key that warranted it. That is one seat of five, and [the manual](../../docs/keys.md#if-the-machine-was-broken-into) counts it as a fault.
+- **Warrants.** No reader compares a proof's generation with its own, so a stolen deputy counts for as long as the key that warranted it. That is one seat of five, and [the manual](../../docs/tasks/hardware-keys.md#what-can-go-wrong) counts it as a fault.
 - **The pace.** Two liars cannot raise it while five honest seats answer within 250 ms. If one poll lacks an honest answer, they can hold it at a second for 4 s, even where every key is in a file.
 - **Deadlines from the newest round.** That round is verified as any other. The last due names the latest deadline however far the leader lags, so no *unspent* comes early.
 - **`isUp`** changes nothing at one second. It can only end a hold, and no safety rests on that.

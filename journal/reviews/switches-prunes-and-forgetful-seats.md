@@ -70,7 +70,7 @@ Marks that bind entries ran under all the later faults, but no replica lied abou
 
 - **A gateway once refused the retry of a spend that it held as accepted,** as *no quorum*, while the shard and the committee were down. [The API](../../docs/reference/api.md#asking-again) says that it joins the first. The refusal did not say `not_logged`, so an SDK would have said *unknown*, and the spend was certified. Another client had just sent the same payload under another signature. By reading, the gateway keeps one spend a state for others to join, so that one may have displaced the first (`putFirst` in `internal/gateway/dispatch/join.go`). This is open, and has no test yet.
 - If a shard is dead and three seats restart, a gateway ends its accepted spends as *unknown* at once, though the seats are back in a second. That is meant, as another gateway may know more. The SDKs send again, and a raw caller must.
-- A full stop cut `upgrade finish` short, and it said to run it again. The old program, which had begun it, then refused and asked for the new one. [The manual](../../docs/upgrading.md) does say to use that from the switch on.
+- A full stop cut `upgrade finish` short, and it said to run it again. The old program, which had begun it, then refused and asked for the new one. [The manual](../../docs/tasks/upgrade.md) does say to use that from the switch on.
 - While its peers wait for `resume`, a certifier that kept running says that they are out of its reach or its roster is out of date. Neither is so. `status` names the true cause first.
 
 ## Alarms that were not bugs

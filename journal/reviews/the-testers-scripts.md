@@ -21,4 +21,4 @@ Seven stopped at the same place: after a full stop, nodes now [wait for every ot
 
 In the fourth release, a network made with no flags started after a plain `mv`. Now its replicas wait for [the default archive](../bugs/default-network-has-no-archive.md) at its old path. The changelog said that such a network must stay where it is, and the manual had no way to move it.
 
-There was one all along: `archive set` works while the replicas wait, and a copy to another disk also needs `resume`. [The manual](../../docs/operating.md#move-a-networks-folder) now has those steps, and `TestANetworkMovesWithItsDefaultArchive` follows them. No code changed, so a plain `mv` is still not enough. That would take a relative place in the signed roster, which every reader of the archive's place would have to resolve. [A later attempt](../bugs/moved-folder-waits-for-its-archive.md) showed that to be unsafe.
+There was one all along: `archive set` works while the replicas wait, and a copy to another disk also needs `resume`. [The manual](../../docs/tasks/move-a-folder.md) now has those steps, and `TestANetworkMovesWithItsDefaultArchive` follows them. No code changed, so a plain `mv` is still not enough. That would take a relative place in the signed roster, which every reader of the archive's place would have to resolve. [A later attempt](../bugs/moved-folder-waits-for-its-archive.md) showed that to be unsafe.

@@ -13,7 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/keyagent"
 )
 
-// module is a SoftHSM token behind an OpenSSH agent, as in docs/keys.md. Its programs inherit no variable, so they meet no other agent.
+// module is a SoftHSM token behind an OpenSSH agent, as in docs/tasks/hardware-keys.md. Its programs inherit no variable, so they meet no other agent.
 type module struct {
 	n             *network
 	dir, library  string

@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/test/testnet"
 )
 
-// The steps are those of docs/operating.md, for a folder that is renamed and for one that is copied.
+// The steps are those of docs/tasks/move-a-folder.md, for a folder that is renamed and for one that is copied.
 func TestANetworkMovesWithItsDefaultArchive(t *testing.T) {
 	t.Parallel()
 	for _, copied := range []bool{false, true} {

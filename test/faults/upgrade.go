@@ -12,7 +12,7 @@ const oldRounds = 50
 // upgrade takes a network from the old release to the program under test. Two
 // releases do not talk, so every node stops first, and each must open what the
 // old one wrote with no running peer to copy from. Even episodes stop them as
-// docs/operating.md says, and odd ones crash them. Bench stays on the old
+// docs/tasks/restart.md says, and odd ones crash them. Bench stays on the old
 // release, as clients do.
 func (e *episode) upgrade() {
 	e.Await("the old release to write its data", func() bool { return e.round() >= oldRounds })

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Deploys four sites of network namespaces by the commands in docs/machines.md, which it reads from that page.
+# Deploys four sites of network namespaces by the manual's commands, which it reads from its pages.
 # It then adds a spare, and checks that no private key is on two machines. It needs root, iproute2 and MinIO.
 #
 #   test/manual/machines.sh PROGRAM EMPTY-FOLDER [COMMAND...]
@@ -14,9 +14,9 @@ export PATH=/usr/local/bin:$PATH:/usr/sbin ARCHIVE='s3://vouchers/archive?endpoi
 export AWS_ACCESS_KEY_ID=rehearsal AWS_SECRET_ACCESS_KEY=rehearsal
 declare -A holder
 
-# commands HEADING N prints the Nth block of commands under a heading of the page.
+# commands PAGE HEADING N prints the Nth block of commands under a heading of a page in docs/.
 commands() {
-	awk -v heading="## $1" -v n="$2" '/^## / {here = $0 == heading} here && /```sh/ {taking = ++seen == n; next} /```/ {taking = 0} taking' "$source/docs/machines.md"
+	awk -v heading="## $2" -v n="$3" '/^## / {here = $0 == heading} here && /```sh/ {taking = ++seen == n; next} /```/ {taking = 0} taking' "$source/docs/$1" | grep .
 }
 
 # on MACHINE runs the commands of its input there, in the unpacked release.
@@ -40,14 +40,14 @@ boot() {
 
 prepare() {
 	boot "$1" "$1"
-	commands "Deploy a new network" 1 | on "$1" 2>/dev/null
-	commands "Deploy a new network" 2 | SITE=$2 ROLES=$3 on "$1" 2>/dev/null
+	commands tasks/deploy.md Steps 1 | on "$1" 2>/dev/null
+	commands tasks/deploy.md Steps 2 | SITE=$2 ROLES=$3 on "$1" 2>/dev/null
 }
 
 start() {
 	cp "$work/operator/home/net/invitation.json" "$work/$1/home"
 	env | grep -E '^AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY)=' >"$work/$1/home/archive.env"
-	commands "Deploy a new network" 4 | on "$1"
+	commands tasks/deploy.md Steps 4 | on "$1"
 }
 
 install "$program" "$work/keelstone"
@@ -72,16 +72,16 @@ for site in 1 2 3 4; do
 done
 until curl -sf http://10.0.0.1:9000/minio/health/ready; do sleep 0.2; done
 cat "$work"/10.*/home/line.txt >"$work/operator/home/machines.txt"
-commands "Deploy a new network" 3 | on operator
+commands tasks/deploy.md Steps 3 | on operator
 for machine in "${machines[@]}"; do start "$machine"; done
-commands "Deploy a new network" 5 | on operator | tee "$work/said"
+commands tasks/deploy.md Steps 5 | on operator | tee "$work/said"
 KEELSTONE_TOKEN=$(grep ^kst_ "$work/said") && export KEELSTONE_TOKEN
 
 prepare 10.0.4.9 site4 aggregator && start 10.0.4.9
 cp "$work/10.0.4.9/home/line.txt" "$work/operator/home"
-commands "Add a machine" 1 | on operator
+commands tasks/add-a-machine.md Steps 1 | on operator
 holds=$(echo "$work"/10.*/lib/keelstone/aggregator-0-1) && holds=${holds#"$work"/}
-commands "What the service does" 1 | on "${holds%%/*}"
+commands reference/machines.md "Working on a node" 1 | on "${holds%%/*}"
 on operator <<<'keelstone bench --network net/network.json --rate 50 --duration 5s'
 
 # A machine gives its gateways its own TLS key, so each machine's keys are taken as a set.

@@ -255,7 +255,7 @@ func TestAProblemIsLoggedOnceAndSoIsItsEnd(t *testing.T) {
 }
 
 func TestTheRunbookHasEveryKind(t *testing.T) {
-	runbook, err := os.ReadFile("../../../docs/runbook.md")
+	runbook, err := os.ReadFile("../../../docs/reference/problems.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Kind names a sort of problem, for programs. The runbook lists them.
+// Kind names a sort of problem, for programs. docs/reference/problems.md lists them.
 type Kind string
 
 // The kinds.
@@ -74,7 +74,7 @@ var kinds = []listing{
 	{MissedSwitch, disabled, "Run `keelstone upgrade status`, and `keelstone upgrade stage` on its folder with the network's program."},
 	{DiskHung, disabled, "Look in the kernel's log. Stop the node, and mend the disk or move the node."},
 	{DiskFull, disabled, "Grow the disk, or delete old backups. Delete nothing under data/."},
-	{NodeHeld, disabled, "Do as it says. After a full stop, follow \"A power cut\" in the runbook."},
+	{NodeHeld, disabled, "Do as it says. After a full stop, follow docs/tasks/power-cut.md."},
 	{SeatFalse, disabled, "Call its operator. If its key may be stolen, replace the certifier."},
 	{ReplicaFalse, unharmed, "It is broken or in hostile hands. Stop it, keep its folder as evidence, and run `keelstone move --node NODE`."},
 	{DiskSlow, slowed, "Look for other users of that disk, or a used-up I/O allowance. Otherwise move the node."},

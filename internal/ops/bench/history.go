@@ -19,7 +19,7 @@ import (
 const historyVersion = 1
 
 // history writes all that was sent and got back as JSON Lines, which
-// docs/bench.md describes. Its methods do nothing on a nil history.
+// docs/reference/bench.md describes. Its methods do nothing on a nil history.
 type history struct {
 	proofs   bool
 	subtrees int

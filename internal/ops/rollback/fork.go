@@ -25,7 +25,7 @@ type Fork struct{ Ours, Theirs proof.Checkpoint }
 
 func (f *Fork) explain() string {
 	return fmt.Sprintf("the network has forked: round %d was certified twice, so this certifier has stopped voting. "+
-		"Leave every disk as it is, and see \"The network has forked\" in the runbook", min(f.Ours.Round, f.Theirs.Round))
+		"Leave every disk as it is, and see docs/tasks/fork.md", min(f.Ours.Round, f.Theirs.Round))
 }
 
 // takeFork stops a certifier, if the committee in office signed both rounds.

@@ -110,7 +110,7 @@ func (g *Gate) behindWitnessed() string {
 	}
 	held := g.witnessed.round
 	return fmt.Sprintf("a client holds round %d, of %s, and this certifier has reached only round %d, so it does not vote. "+
-		"If no node gets further, all have gone back to old disks: see \"A client holds a later round\" in the runbook",
+		"If no node gets further, all have gone back to old disks: see docs/tasks/old-disks.md",
 		held.Round, time.UnixMilli(held.Time).UTC().Format(time.RFC3339), g.watch.newest.Round.Header.Round)
 }
 

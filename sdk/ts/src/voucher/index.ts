@@ -1,4 +1,4 @@
-// Vouchers for wallets, tills and issuers. docs/vouchers.md is the guide, and docs/reference/voucher-format.md gives every byte.
+// Vouchers for wallets, tills and issuers. docs/tasks/take-payments.md is the guide, and docs/reference/voucher-format.md gives every byte.
 //
 // Keelstone sees only hashes, so these rules are all the clients'. The invariants:
 //
