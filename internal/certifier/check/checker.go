@@ -132,6 +132,8 @@ func (c *Checker) Handle(from roster.Node, m any) {
 		c.onForwarded(from, m)
 	case *wire.StepQuery:
 		c.onQuery(from, m.StepID)
+	case *wire.Inherited:
+		c.onInherited(from, m)
 	case *wire.Carry:
 		c.carrier.onCarry(from, m)
 	case *wire.Receipts:

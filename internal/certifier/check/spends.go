@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -80,7 +81,7 @@ type spendBuffer struct {
 	floor      uint64 // entries up to it are of no use
 	overflowed bool   // an entry has been turned away for lack of room
 
-	queue   []*entry // unchecked, and in no job
+	queue   []*entry // unchecked, and in no job, in the order of the log
 	queued  int      // spends in the queue
 	flushed int      // of those, how many must not wait for a full batch
 
@@ -180,7 +181,9 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	if len(m.Xs) <= count*sigcheck.XsSize && s.spendBytes < c.cfg.SpendBytes/4 { // they must not crowd out spends
 		e.xs = m.Xs
 	}
-	s.entries[e.index], s.queue = e, append(s.queue, e)
+	// A step needs the oldest first. Those of an earlier term are asked for, and come behind all that waited for the new leader.
+	place, _ := slices.BinarySearchFunc(s.queue, e.index, func(queued *entry, index uint64) int { return cmp.Compare(queued.index, index) })
+	s.entries[e.index], s.queue = e, slices.Insert(s.queue, place, e)
 	if m.Term != 0 {
 		s.unmarked[e.index] = m.Term
 	}

@@ -63,6 +63,8 @@ var messages = []listing{
 	{100, "wire.Attestation", Control, from{certifier, checker}},
 	{101, "wire.StepQuery", Control, from{aggregator}},
 	{5, "wire.SliceNeed", Control, from{certifier, checker}},
+	{236, "wire.Inherited", Control, from{aggregator}},
+	{237, "wire.Lacking", Control, from{certifier, checker}},
 
 	// Its followers check their cuts against the log.
 	{108, "cosign.Request", Control, from{aggregator}},

@@ -21,11 +21,10 @@ func (p *Proposer) stream(e *ledger.Entry, seats ballot.Seats) {
 	p.audienceOf(seats).sendAhead(p.env, m, e.Xs())
 }
 
-// supply sends seats this term's entries after one index and up to another, if they were streamed to other seats.
-// A seat asks for those of earlier terms, as only it knows which it has.
+// supply sends seats the entries that they lack after one index: this term's up to another, and inherited ones as far as is their turn.
 func (p *Proposer) supply(seats ballot.Seats, after, upTo uint64) {
-	l, now := p.ledger, p.env.Elapsed()
-	upTo = min(upTo, l.ProposedEnd())
+	l, now, reach := p.ledger, p.env.Elapsed(), p.inheritedReach()
+	upTo = min(max(upTo, reach), l.ProposedEnd())
 	entries := l.Between(min(max(after, l.Span().Index), upTo), upTo)
 	for seat, to := range p.cfg.Routes.BySeat() {
 		if !seats.Has(seat) || to == "" {
@@ -33,8 +32,8 @@ func (p *Proposer) supply(seats ballot.Seats, after, upTo uint64) {
 		}
 		var marked []uint64
 		for _, e := range entries {
-			sent, ours := p.streamed[e.At.Index]
-			if !ours || sent.Has(seat) {
+			sent, hasSpends := p.streamed[e.At.Index]
+			if early := reach < e.At.Index && e.At.Index <= p.inheritance.upTo; !hasSpends || early || sent.Has(seat) {
 				continue
 			}
 			p.streamed[e.At.Index] = sent | 1<<seat

@@ -71,13 +71,14 @@ type Proposer struct {
 	build  uint64       // of the newest slice
 	wakeAt time.Duration
 
-	enteredAt time.Duration // when it entered that ballot
-	awaited   awaited
-	deposits  deposits
-	staffing  staffing
-	streamed  map[uint64]ballot.Seats // who has been sent each of this term's entries
-	keepers   keepers
-	hurry     hurry
+	enteredAt   time.Duration // when it entered that ballot
+	awaited     awaited
+	deposits    deposits
+	staffing    staffing
+	streamed    map[uint64]ballot.Seats // who has each entry of spends, or has been sent it
+	inheritance inheritance
+	keepers     keepers
+	hurry       hurry
 
 	questions []question // the latest that were put to the followers, oldest first
 
@@ -100,6 +101,7 @@ func Start(env loop.Env, cfg Config) *Proposer {
 	p.deposits.number = p.build // which is random, so that answers to another term match nothing
 	self, _ := env.Roster().Node(env.Name)
 	p.staffing.rota.shard, p.streamed = self.Shard, map[uint64]ballot.Seats{}
+	p.askWhoLacks()
 	return p
 }
 
@@ -129,6 +131,10 @@ func (p *Proposer) Handle(from roster.Node, m any) bool {
 	case *wire.SliceNeed:
 		if p.cfg.Routes.leadsTo(from) {
 			p.resend(from.Seat(), m)
+		}
+	case *wire.Lacking:
+		if p.cfg.Routes.leadsTo(from) {
+			p.takeLacking(from.Seat(), m)
 		}
 	default:
 		return false
