@@ -19,6 +19,9 @@ const (
 	// The excuse fades by a second in so many. So it outlasts the backlog of
 	// a shard with a tenth of its capacity to spare. One that has less must refuse some spends.
 	workOff = 5
+	// settlesIn is how long a new leader takes to show what it gets through. The seats must first be sent
+	// what it has inherited, and the measure itself takes two seconds to rise.
+	settlesIn = 4 * time.Second
 )
 
 // catchUp is that state. Every replica keeps it, so that it outlasts a change of leader.
@@ -60,7 +63,7 @@ func (g *Gauges) Excuse(now time.Duration) time.Duration {
 // FallsShort reports that a leader gets less through than before an outage, though that is over.
 // So it is not working off the backlog. It may be sick, and have caused the outage as the sequencer.
 func (c *Controller) FallsShort(now time.Duration) bool {
-	return now-c.gauges.catchUp.ended > keptUpFor && overUsual*c.window.attested.at(now) < c.demand.served.amount
+	return now-c.began > settlesIn && now-c.gauges.catchUp.ended > keptUpFor && overUsual*c.window.attested.at(now) < c.demand.served.amount
 }
 
 // CatchingUp reports whether the shard is in an outage, or has its backlog still.

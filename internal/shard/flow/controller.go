@@ -11,6 +11,7 @@ type Controller struct {
 	limits Limits
 	round  time.Duration
 	gauges *Gauges
+	began  time.Duration
 
 	Screening Screening
 	bucket    bucket
@@ -34,7 +35,7 @@ func NewController(limits Limits, roundLength time.Duration, gauges *Gauges, now
 	limits.MinStep = cmp.Or(limits.MinStep, defaultMinStep)
 	limits.MaxSlice = cmp.Or(limits.MaxSlice, defaultMaxSlice)
 	c := &Controller{
-		limits: limits, round: roundLength, gauges: gauges,
+		began: now, limits: limits, round: roundLength, gauges: gauges,
 		window:   window{rate: max(firstRate, 2*gauges.throughput)},
 		schedule: schedule{hurry: true},
 	}

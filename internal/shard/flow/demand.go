@@ -79,8 +79,12 @@ func (c *Controller) NoteFullGateway(now time.Duration) {
 
 // Saturated reports whether the load is why the shard is short of capacity, so that another leader would
 // do no better. Either the load has risen, or spends are refused though about the usual gets through.
-// A leader that sickens under the usual load is not saturated.
+// A leader that sickens under the usual load is not saturated, though its refusals and their retries soon look like
+// a flood. That shows in its rounds, which hold clearly less than they have over the last minute.
 func (c *Controller) Saturated(now time.Duration) bool {
+	if c.gauges.latest < fallenLoad*c.gauges.lasting {
+		return false
+	}
 	flooded := c.gauges.Flooded(now) || now < c.demand.hiddenUntil
 	short := flooded || c.bucket.verdict.Bottleneck != NoBottleneck
 	raised := c.gauges.throughput > raisedLoad*c.gauges.lasting // a leader that just keeps up with that is slower than an idle follower

@@ -16,7 +16,8 @@ const (
 	// throughputDecay is what a round, or a second of short ones, leaves of the rate that earlier ones showed.
 	throughputDecay = 0.9
 	// A load is raised while rounds hold raisedLoad times what they have over lastingRounds, or as many seconds.
-	raisedLoad, lastingRounds = 1.5, 60
+	// They have fallen while they hold fallenLoad times that.
+	raisedLoad, fallenLoad, lastingRounds = 1.5, 0.75, 60
 	// maxDoubt is how far an honest seat may be. Beyond that, a replica is cut off from three.
 	maxDoubt = time.Second
 	// nearTrip is the longest round trip to a seat that is near: one in the same site, as a rule.
@@ -31,6 +32,7 @@ const (
 // with them, and a follower can say how it would do.
 type Gauges struct {
 	throughput float64        // about the most weight a second that recent rounds held
+	latest     float64        // what the last few held
 	lasting    float64        // its average over lastingRounds
 	busyRounds int            // in a row, with more than a light load
 	applied    []appliedRound // the newest first
@@ -88,7 +90,8 @@ func (g *Gauges) NoteRound(weight int, roundLength, now time.Duration) {
 	if !g.CatchingUp(now) { // the rounds around an outage are small for want of time, and not of capacity
 		g.throughput *= math.Pow(throughputDecay, part)
 	}
-	g.throughput = max(float64(sum)/took.Seconds(), g.throughput)
+	g.latest = float64(sum) / took.Seconds()
+	g.throughput = max(g.latest, g.throughput)
 	if g.busyRounds++; g.throughput < lightLoad {
 		g.busyRounds = 0
 	}
