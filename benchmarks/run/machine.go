@@ -71,7 +71,7 @@ func (n *network) meterCores() func(idle time.Duration) string {
 		}
 		text := "cores"
 		for _, role := range slices.Sorted(maps.Keys(used)) {
-			text += fmt.Sprintf(" %ss %.1f", role, used[role]/(time.Since(start)-idle).Seconds())
+			text += fmt.Sprintf(" %ss %.2f", role, used[role]/(time.Since(start)-idle).Seconds())
 		}
 		return text
 	}

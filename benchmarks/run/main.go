@@ -63,6 +63,8 @@ var steps = map[string]step{
 	"calls":       {"the same, as single calls", loadAsCalls},
 	"ladder":      {"each of -rates in turn, until p99 is over 2 s", ladder},
 	"lookups":     {"unspent, recent and old states, one at a time and many at once", lookups},
+	"lone":        {"one request at a time by each carrier, on an idle network and then beside a load; needs --leaves", lone},
+	"prove":       {"bundles of one state and of the most, and lists of states; needs --leaves", prove},
 	"old-lookups": {"each of -rates in lookups of old states, half of them hot, beside a load", oldLookups},
 	"consistency": {"short proofs between random rounds", consistency},
 	"audit":       {"audits of one spend's round, and of all rounds so far", audit},

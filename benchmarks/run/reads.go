@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	crand "crypto/rand"
@@ -52,13 +53,13 @@ func (n *network) spendSome(ctx context.Context, count int) ([]client.Result, er
 
 // repeat has each worker call work again and again for one spell. It returns
 // how long each call took, sorted.
-func (n *network) repeat(workers int, work func(*client.Client) error) ([]time.Duration, error) {
+func repeat(from *client.Client, workers int, work func(*client.Client) error) ([]time.Duration, error) {
 	waits, errs := make([][]time.Duration, workers), make([]error, workers)
 	end := time.Now().Add(spell)
 	var group sync.WaitGroup
 	for i := range workers {
 		group.Go(func() {
-			c := n.client.Fork()
+			c := from.Fork()
 			defer c.Close()
 			for start := time.Now(); errs[i] == nil && start.Before(end); start = time.Now() {
 				errs[i] = work(c)
@@ -73,15 +74,40 @@ func (n *network) repeat(workers int, work func(*client.Client) error) ([]time.D
 func sameFate(a, b error) bool { return (a == nil) == (b == nil) }
 
 // timeCalls describes a call's wait with one caller, and its rate with many.
-func (n *network) timeCalls(call func(*client.Client) error) (string, error) {
-	alone, err := n.repeat(1, call)
+func timeCalls(from *client.Client, call func(*client.Client) error) (string, error) {
+	alone, err := repeat(from, 1, call)
 	if err != nil {
 		return "", err
 	}
-	together, err := n.repeat(callers, call)
-	percentile := func(p int) float64 { return alone[len(alone)*p/100].Seconds() * 1000 }
-	return fmt.Sprintf("p50 %.2f p99 %.2f ms alone, %.0f/s by %d callers",
-		percentile(50), percentile(99), float64(len(together))/spell.Seconds(), callers), err
+	together, err := repeat(from, callers, call)
+	return fmt.Sprintf("%s alone, %.0f/s by %d callers", typicalAndWorst(alone), float64(len(together))/spell.Seconds(), callers), err
+}
+
+// typicalAndWorst describes sorted waits, of which there is at least one.
+func typicalAndWorst(waits []time.Duration) string {
+	at := func(p int) float64 { return waits[len(waits)*p/100].Seconds() * 1000 }
+	return fmt.Sprintf("p50 %.1f p99 %.1f ms", at(50), at(99))
+}
+
+// lookUp returns a call that looks up one state after another.
+func lookUp(ctx context.Context, state func() proof.Hash, want client.Outcome) func(*client.Client) error {
+	return func(c *client.Client) error {
+		r, err := c.Lookup(ctx, state(), 0)
+		return cmp.Or(err, expect(r.Outcome, want))
+	}
+}
+
+func expect(got, want client.Outcome) error {
+	if got != want {
+		return fmt.Errorf("an answer was %s, not %s", got, want)
+	}
+	return nil
+}
+
+// oldState draws from the states of the genesis, which must have some.
+func (n *network) oldState() proof.Hash {
+	old := genesis.Generated{Leaves: n.public.Generated.Leaves, Seed: n.public.Generated.Seed}
+	return old.Leaf(rand.N(old.Leaves)).ID
 }
 
 // streamLookups returns how many lookups a second are answered on streams.
@@ -132,18 +158,11 @@ func lookups(ctx context.Context, n *network) error {
 	if err := n.timeLookups(ctx, "unspent", client.Unspent, randomHash); err != nil || n.public.Generated.Leaves == 0 {
 		return err
 	}
-	old := genesis.Generated{Leaves: n.public.Generated.Leaves, Seed: n.public.Generated.Seed}
-	return n.timeLookups(ctx, "old", client.Spent, func() proof.Hash { return old.Leaf(rand.N(old.Leaves)).ID })
+	return n.timeLookups(ctx, "old", client.Spent, n.oldState)
 }
 
 func (n *network) timeLookups(ctx context.Context, kind string, want client.Outcome, state func() proof.Hash) error {
-	calls, err := n.timeCalls(func(c *client.Client) error {
-		r, err := c.Lookup(ctx, state(), 0)
-		if err == nil && r.Outcome != want {
-			err = fmt.Errorf("a lookup was %s, not %s", r.Outcome, want)
-		}
-		return err
-	})
+	calls, err := timeCalls(n.client, lookUp(ctx, state, want))
 	if err != nil {
 		return err
 	}
@@ -159,7 +178,7 @@ func consistency(ctx context.Context, n *network) error {
 	if err != nil {
 		return err
 	}
-	calls, err := n.timeCalls(func(c *client.Client) error {
+	calls, err := timeCalls(n.client, func(c *client.Client) error {
 		a, b := rand.N(latest.Round+1), rand.N(latest.Round+1)
 		_, err := c.Consistency(ctx, min(a, b), max(a, b))
 		return err
