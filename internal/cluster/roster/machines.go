@@ -235,15 +235,19 @@ func portOf(address string) int {
 	return port
 }
 
-var machineName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+// Lengths are checked apart, since a pattern that counts is slow to compile, and every command would wait for that.
+var (
+	machineName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
+	hostName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+)
 
 // Check reports the first way in which a machine's entry is malformed.
 func (m Machine) Check() error {
 	runnable := func(role string) bool { return slices.Contains(roleNames[Certifier:Learner], role) }
 	switch {
-	case !machineName.MatchString(m.Name):
+	case len(m.Name) > 63 || !machineName.MatchString(m.Name):
 		return fmt.Errorf("%q is not a machine's name: use up to 63 of a-z, 0-9, '-', '_' and '.', starting with a letter or digit", m.Name)
-	case net.ParseIP(m.Host) == nil && !hostName.MatchString(m.Host):
+	case net.ParseIP(m.Host) == nil && (len(m.Host) > 253 || !hostName.MatchString(m.Host)):
 		return fmt.Errorf("%q is not a host's name or address", m.Host)
 	case m.Ports.First < 1 || m.Ports.First > 65535 || m.Ports.Last < 1 || m.Ports.Last > 65535 || m.Ports.Slots() < 1 || m.Ports.Slots() > MaxSlots:
 		return fmt.Errorf("the ports %v must be a range of %d to %d, from 1 to 65535", m.Ports, servicePorts+slotPorts, servicePorts+slotPorts*MaxSlots)
@@ -256,8 +260,6 @@ func (m Machine) Check() error {
 	}
 	return nil
 }
-
-var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 
 // checkMachines is given the owner of each key that the nodes have or had.
 func (r *Roster) checkMachines(keys map[string]string) error {

@@ -76,8 +76,8 @@ var ErrUnknownKind = errors.New("message of an unknown kind")
 type spec struct {
 	listing
 	typ    reflect.Type
-	layout *layout
-	rounds [][]int // the fields that hold certified rounds
+	layout func() *layout // made at its first use, as all of them would add 3 ms to every command
+	rounds [][]int        // the fields that hold certified rounds
 }
 
 var (
@@ -92,7 +92,7 @@ func Register[T any]() {
 	if i < 0 {
 		panic(fmt.Sprintf("wire: add %v to the list in messages.go", typ))
 	}
-	s := &spec{messages[i], typ, layoutOfMessage(typ), roundFields(typ)}
+	s := &spec{messages[i], typ, sync.OnceValue(func() *layout { return layoutOfMessage(typ) }), roundFields(typ)}
 	byKind[s.kind], byType[reflect.PointerTo(typ)] = s, s
 }
 
@@ -126,7 +126,7 @@ func Encode(m any) (head, bulk []byte, err error) {
 	s := specOf(m)
 	var ok bool
 	if value := reflect.ValueOf(m); !value.IsNil() {
-		head, ok = s.layout.append(append(make([]byte, 0, usualHead), Version, s.kind), value.Elem())
+		head, ok = s.layout().append(append(make([]byte, 0, usualHead), Version, s.kind), value.Elem())
 	}
 	if !ok {
 		head, err = marshalAfter(m, Version, s.kind)
@@ -170,7 +170,7 @@ func Decode(sender roster.Role, head, bulk []byte) (any, error) {
 	}
 	value := reflect.New(s.typ)
 	m := value.Interface()
-	if !s.layout.readAll(head[2:], value.Elem()) {
+	if !s.layout().readAll(head[2:], value.Elem()) {
 		value.Elem().SetZero()
 		if err := Unmarshal(sender, head[2:], m); err != nil {
 			return nil, fmt.Errorf("decode %v: %w", s.typ, err)

@@ -47,7 +47,7 @@ func scramble(rng *rand.Rand, v reflect.Value, depth int) {
 // expectSameReading reports whether the shortcut takes the data. If so, the library and the bounds on a seat must agree.
 func expectSameReading(t *testing.T, s *spec, data []byte) bool {
 	got, want := reflect.New(s.typ), reflect.New(s.typ)
-	if !s.layout.readAll(data, got.Elem()) {
+	if !s.layout().readAll(data, got.Elem()) {
 		return false
 	}
 	if err := Unmarshal(roster.Certifier, data, want.Interface()); err != nil || !reflect.DeepEqual(got.Interface(), want.Interface()) {
@@ -64,7 +64,7 @@ func TestTheShortcutAgreesWithTheLibraryOnEveryMessage(t *testing.T) {
 		for range tries {
 			m := reflect.New(s.typ)
 			scramble(rng, m.Elem(), 0)
-			got, ok := s.layout.append(nil, m.Elem())
+			got, ok := s.layout().append(nil, m.Elem())
 			if !ok {
 				continue
 			}

@@ -28,11 +28,11 @@ type Host struct {
 	Line *joining.Line
 }
 
-var dnsName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
+var dnsName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
 
 // CheckHostName reports a name that cannot be both dialled and used for a folder.
 func CheckHostName(name string) error {
-	if !dnsName.MatchString(name) && net.ParseIP(name) == nil {
+	if (len(name) > 253 || !dnsName.MatchString(name)) && net.ParseIP(name) == nil {
 		return fmt.Errorf("%q is not a host name or IP address (ports come from --base-port)", name)
 	}
 	if name == roster.OperatorName || name == RetiredDir || strings.HasSuffix(name, ".json") {
