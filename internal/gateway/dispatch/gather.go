@@ -22,6 +22,9 @@ const (
 	busyBatch = 16
 	// fullInbox requests have nothing to gain by waiting for more.
 	fullInbox = 2048
+	// Nor have fullOfLookups, if most are lookups. Those meet no beat, and a reader that
+	// keeps a window of them open sends no more until it has answers.
+	fullOfLookups = 256
 )
 
 // gathering is where a spend stands with its beat. Only a first try waits for one.
@@ -121,7 +124,7 @@ func InboxWait(inbox []Submission, gatherUntil Instant) (wait time.Duration, cha
 	newest := &inbox[len(inbox)-1]
 	left := gatherUntil - newest.Born
 	switch {
-	case len(inbox) == fullInbox, newest.Prompt && left > BatchWait:
+	case len(inbox) == fullInbox, len(inbox) == fullOfLookups && FullOfLookups(inbox), newest.Prompt && left > BatchWait:
 		return max(inbox[0].Born+BatchWait-newest.Born, 0), true
 	case len(inbox) > 1:
 		return 0, false
@@ -129,4 +132,18 @@ func InboxWait(inbox []Submission, gatherUntil Instant) (wait time.Duration, cha
 		return left, true
 	}
 	return BatchWait, true
+}
+
+// FullOfLookups reports whether lookups filled an inbox, which then did not wait for GatherUntil.
+func FullOfLookups(inbox []Submission) bool {
+	if len(inbox) < fullOfLookups {
+		return false
+	}
+	lookups := 0
+	for i := range fullOfLookups {
+		if inbox[i].Lookup {
+			lookups++
+		}
+	}
+	return 2*lookups > fullOfLookups
 }

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/fresh"
 	"keelstone.example/keelstone/internal/sys/prefetch"
 )
 
@@ -51,11 +52,13 @@ type dispatcher struct {
 	inbox                 []dispatch.Submission
 	inboxTimer            *time.Timer  // runs while the inbox is not empty
 	gatherUntil, nextBeat atomic.Int64 // as logic last gave them
+	takenAt               atomic.Int64 // when the inbox is next expected to be taken
 
 	// The rest belongs to run.
-	logic *dispatch.Dispatcher
-	taken []dispatch.Submission
-	held  int // the part of pending that has left the inbox
+	logic      *dispatch.Dispatcher
+	taken      []dispatch.Submission
+	held       int           // the part of pending that has left the inbox
+	fillsUntil clock.Instant // until then, lookups are expected to fill the inbox as soon as they are read
 }
 
 func newDispatcher(config dispatch.Config, stopped <-chan struct{}) *dispatcher {
@@ -142,7 +145,13 @@ func (d *dispatcher) run() {
 }
 
 func (d *dispatcher) showTimes() {
-	d.gatherUntil.Store(int64(d.logic.GatherUntil()))
+	gatherUntil := d.logic.GatherUntil()
+	takenAt := min(gatherUntil, d.logic.SweepDue())
+	if now := clock.Now(); now < d.fillsUntil {
+		takenAt = now
+	}
+	d.gatherUntil.Store(int64(gatherUntil))
+	d.takenAt.Store(int64(takenAt))
 	d.nextBeat.Store(int64(d.logic.NextBeat()))
 }
 
@@ -180,6 +189,9 @@ func (d *dispatcher) takeNotices() {
 	}
 }
 
+// fillsAgainWithin covers a reader whose lookups wait for a poll, and miss one.
+const fillsAgainWithin = 2 * fresh.PollEvery
+
 func (d *dispatcher) takeInbox() {
 	d.inboxMu.Lock()
 	d.taken, d.inbox = d.inbox, d.taken[:0]
@@ -187,6 +199,9 @@ func (d *dispatcher) takeInbox() {
 	d.inboxMu.Unlock()
 	if len(d.taken) == 0 {
 		return
+	}
+	if dispatch.FullOfLookups(d.taken) {
+		d.fillsUntil = clock.Now() + fillsAgainWithin
 	}
 	d.held += len(d.taken)
 	d.logic.Submit(d.taken)

@@ -16,7 +16,7 @@ func (in *Intake) Unwanted() time.Duration {
 func (in *Intake) UnwantedByKind() (lookups, spends time.Duration) {
 	inbox, beat := clock.Never, clock.Never
 	for _, d := range in.dispatchers.all[:len(in.dispatchers.all)-1] { // the last has only refusals
-		inbox, beat = min(inbox, clock.Instant(d.gatherUntil.Load())), min(beat, clock.Instant(d.nextBeat.Load()))
+		inbox, beat = min(inbox, clock.Instant(d.takenAt.Load())), min(beat, clock.Instant(d.nextBeat.Load()))
 	}
 	if beat == clock.Never {
 		beat = inbox

@@ -74,7 +74,7 @@ func (p *poller) remove(fd int) {
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 1024)
 	for {
-		rest := p.awaitWanted()
+		p.awaitWanted()
 		count, _ := unix.EpollWait(p.set, events, 0) // with no wait, nothing interrupts it
 		if count <= 0 {
 			_ = p.bell.Wait() // it is never closed
@@ -82,19 +82,16 @@ func (p *poller) run() {
 		}
 		p.tell(events[:count])
 		if count < len(events) {
-			time.Sleep(rest)
+			time.Sleep(interval)
 		}
 	}
 }
 
-// awaitWanted sleeps until just before reads are of use. It returns how long to rest after them.
-func (p *poller) awaitWanted() (rest time.Duration) {
-	if p.unwanted == nil {
-		return interval
+// awaitWanted sleeps until just before reads are of use. From then on there is one each interval, until they no longer are.
+func (p *poller) awaitWanted() {
+	if p.unwanted != nil {
+		time.Sleep(p.unwanted() - readTime)
 	}
-	left := max(p.unwanted(), 0)
-	time.Sleep(left - readTime)
-	return min(left, readTime) + interval
 }
 
 func (p *poller) tell(events []unix.EpollEvent) {
