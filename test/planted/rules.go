@@ -117,7 +117,7 @@ var gatewayRules = []bug{
 	without("gateway-steady-load-waits", gatewayFile, `reading -= c.config.Round / 2`, ``).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
 	without("gateway-a-crowds-hellos", gatewayFile, `if c.usual.times() > 1 {`, `if false {`).
 		by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
-	without("gateway-unsent-bytes", gatewayFile, `r.Unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
+	without("gateway-unsent-bytes", gatewayFile, `r.Unsent.Seconds() /`, `0 /`).under("gateway-link-surge"),
 	without("gateway-window", inFlightFile, `case w.size == 0 && (`, `case false && (`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
@@ -139,7 +139,7 @@ var gatewayRules = []bug{
 	without("gateway-usual-load-passes", inFlightFile, `max(u.times(), used/2)`, `used`).
 		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-room-for-a-stall", inFlightFile, `w.size *= stallRoom`, ``).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
-	without("gateway-shard-catches-up", inFlightFile, `case w.late && u.afterOutage:`, `case false:`).
+	without("gateway-shard-catches-up", inFlightFile, `case w.late() && u.afterOutage:`, `case false:`).
 		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-works-off-its-queue", inFlightFile, `, -fall)`, `, 0)`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-unread-stream", gatewayFile, `r.Unread-c.config.Round/2`, `0`).by(gatewayFolder, "TestOnlyAConnectionThatIsFarBehindIsRefused"),

@@ -52,7 +52,7 @@ type Signs struct {
 	Stuck bool
 	// SocketBehind is whether datagrams have been coming faster than they are read.
 	SocketBehind bool
-	// Backlog is whether a shard says that it is catching up after an outage.
+	// Backlog is whether a shard says that it is catching up after an outage, or none has a leader.
 	Backlog bool
 	// Finished counts the final answers, other than refusals, that were sent since the last signs.
 	Finished int
@@ -165,7 +165,7 @@ func (c *Controller) Crowded() bool { return c.InSurge() || c.signs.Line > time.
 
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up.
 func (c *Controller) Rate() float64 {
-	if !c.Refusing() && !c.LinkFull() && (c.window.size == 0 || !c.window.late) {
+	if !c.Refusing() && !c.LinkFull() && (c.window.size == 0 || !c.window.late()) {
 		return math.Inf(1)
 	}
 	var lastRound float64
@@ -197,7 +197,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	if c.calm >= surgeSigns && !s.ShardsRefuse {
 		c.callers.calm++
 	}
-	c.usual.observe(interval, c.window.size == 0 && !c.Refusing(), s)
+	c.usual.observe(interval, c.window.size == 0 && !c.Refusing(), c.capacity.forecast(), s)
 	c.setRate(now)
 	if c.line.idle < surgeSigns {
 		s.Shards *= lineCaution
@@ -207,7 +207,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	pressed := s.SocketBehind || c.newcomersFullness(now) > 0.5 || c.link.queuedFor >= samples/2
 	c.line.observe(min(c.limit(1), c.link.called.rate), c.capacity.lately(interval), c.window.free(), pressed, interval)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)
-	spendsShort := c.fullness(now) > 1 || c.window.size > 0 && c.window.late
+	spendsShort := c.fullness(now) > 1 || c.window.size > 0 && c.window.late()
 	// Those whom a surge has turned away go on polling, and would keep spends' proofs late for as long.
 	spendsShort = spendsShort || c.calm < aftermathSigns && s.Answers > aimedWait/2
 	c.lookups.observe(now, spendsShort, c.spends.rate/spendsToLookup, interval)
@@ -217,7 +217,7 @@ func (c *Controller) setRate(now time.Duration) {
 	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
 	rate := c.limit(headroom)
 	// Those who were turned away in an outage would hold up the proofs of those who have waited.
-	if c.usual.afterOutage && c.window.size > 0 && c.usual.rate > lightLoad {
+	if c.usual.afterOutage && c.window.size > 0 && c.window.lately() && c.usual.rate > lightLoad {
 		rate = min(rate, crowdPasses*c.usual.rate)
 	}
 	rate = min(max(rate, usualPasses*c.usual.rate), stated)
@@ -330,7 +330,11 @@ func (c *Controller) refusedShare(now time.Duration, place fair.Place, r Request
 	if place.Light { // those who flood overshoot, and refusing a light caller would not slow them
 		fullness = max(float64(c.rate.lead(now))/float64(burst)-1, c.windowFullness(now)-1/windowSpan)
 	}
-	own := max(unreadFullness(r.Unread-c.config.Round/2), r.Unsent.Seconds()/(maxUnsentRounds*c.config.Round.Seconds()))
+	unsent := r.Unsent.Seconds() / (maxUnsentRounds * c.config.Round.Seconds())
+	if c.usual.afterOutage { // several rounds' proofs come at once
+		unsent /= 2
+	}
+	own := max(unreadFullness(r.Unread-c.config.Round/2), unsent)
 	return max(c.callers.byCount.Cut(place.Level, chance(max(fullness, c.memoryFullness()))), chance(own))
 }
 

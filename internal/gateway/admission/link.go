@@ -73,6 +73,8 @@ func (l *link) observe(now, interval time.Duration, s Signs) {
 	case full && !l.draining:
 		l.rate = max(laterCut*l.rate, scoutRate)
 	case full, !limited:
+	case l.draining && l.distant(): // there was no queue to drain
+		l.rate /= laterCut
 	case l.unusedFor >= unusedSigns:
 		l.rate = math.Inf(1)
 	default:

@@ -5,9 +5,15 @@ import "time"
 // usual is the rate of spends that a gateway has lately seen through. Spends pile up in any stall or
 // outage, and the queue that follows looks like an overload. But refusing a load that was carried
 // before would only lose spends, so the limits let that much pass.
+//
+// A gateway that has carried nothing before an outage, as none has in an upgrade, presumes that all it is offered
+// is usual until that outage is over. Its first answers are no guide: they are for the few spends that were already certified.
 type usual struct {
-	rate              float64
-	offered, finished average
+	rate float64
+	// offered follows a burst, and lasting does not.
+	offered, lasting, finished average
+	// presumes is how many more signs without an outage will end the presumption.
+	presumes int
 	// afterOutage is set while a shard catches up, unless a surge came first. That makes rounds late too.
 	afterOutage, surged bool
 }
@@ -21,21 +27,29 @@ const (
 	lightLoad = 8 * minRate
 )
 
-func (u *usual) observe(interval time.Duration, calm bool, s Signs) {
-	u.finished.count = float64(s.Finished)
+// observe takes whether nothing is being refused, and the most that may be presumed.
+func (u *usual) observe(interval time.Duration, calm bool, most float64, s Signs) {
+	u.finished.count, u.lasting.count = float64(s.Finished), u.offered.count
 	u.finished.observe(interval, samples)
+	u.lasting.observe(interval, samples)
 	u.offered.observe(interval, samples/3.0)
-	if !s.Backlog {
-		u.surged = u.rate > 0 && u.offered.rate > 2*u.rate
-	}
-	u.afterOutage = s.Backlog && !u.surged
+	faded := u.rate * (1 - usualFades/samples)
 	switch {
-	case !calm:
-	case s.Backlog && u.rate < minRate: // it started in the outage, as every gateway does in an upgrade
-		u.rate = u.offered.rate
-	default:
-		u.rate = max(u.rate*(1-usualFades/samples), min(u.offered.rate, u.finished.rate))
+	case s.Backlog && (u.presumes > 0 || calm && u.rate < minRate):
+		u.presumes = samples // a new leader's first status says nothing of its backlog
+		fallthrough
+	case u.presumes > 1:
+		u.presumes, u.rate = u.presumes-1, min(max(faded, u.offered.rate), most)
+	case u.presumes == 1:
+		u.presumes, u.rate = 0, min(u.rate, u.finished.rate)
+	case calm:
+		u.rate = max(faded, min(u.offered.rate, u.finished.rate))
 	}
+	if !s.Backlog || u.presumes > 0 {
+		// The clients of a lost gateway send again all that they had in flight. That is no surge.
+		u.surged = u.presumes == 0 && u.rate > 0 && u.lasting.rate > 2*u.rate
+	}
+	u.afterOutage = s.Backlog && !u.surged || u.presumes > 0
 }
 
 // times is at most 1 while spends are offered no faster than is usual.

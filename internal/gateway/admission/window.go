@@ -17,8 +17,8 @@ import (
 // The usual rate of spends may fill it twice over, but may not go on for ever:
 // clients ask again for as long as they wait, so a long queue makes its own load.
 type window struct {
-	size float64 // zero while there is none
-	late bool    // answers or the shards are
+	size    float64 // zero while there is none
+	lateFor int     // counts down the signs since answers or the shards were late
 
 	inFlight [samples]float64 // at each sign of the last round, newest first
 	// Between two signs, answers are taken to leave as fast as they just did.
@@ -51,9 +51,11 @@ func (w *window) observe(now, round time.Duration, calm int, queued bool, u *usu
 	if s.Flooded {
 		wait = max(wait, 1)
 	}
-	w.late = wait >= 1
+	if w.lateFor = max(w.lateFor-1, 0); wait >= 1 {
+		w.lateFor = samples
+	}
 	switch {
-	case w.size == 0 && (w.late && calm < surgeSigns || s.Answers > round && queued):
+	case w.size == 0 && (w.late() && calm < surgeSigns || s.Answers > round && queued):
 		w.size = max(most, minRate)
 		if u.afterOutage {
 			w.size = max(stallRoom*w.size, pauseRounds*round.Seconds()*u.rate)
@@ -63,11 +65,15 @@ func (w *window) observe(now, round time.Duration, calm int, queued bool, u *usu
 	case w.size == 0:
 	case calm >= surgeSigns && s.Answers <= aimedWait:
 		w.size = 0
-	case w.late && u.afterOutage: // that backlog goes by itself
+	case w.late() && u.afterOutage: // that backlog goes by itself
 	case wait > 1 && calm < samples, wait < 1 && most*(1+windowSpan) > w.size: // it changes only while it holds requests back
 		w.size = max(w.size*(1+max(rise*(1-wait), -fall)/samples), minRate)
 	}
 }
+
+// late reports whether answers or the shards are, and lately whether they have been in the last round.
+func (w *window) late() bool   { return w.lateFor == samples }
+func (w *window) lately() bool { return w.lateFor > 0 }
 
 // free is how many more requests it has room for.
 func (w *window) free() float64 {

@@ -108,8 +108,9 @@ func (rt *route) noteServed(r *request, try uint8, now Instant) {
 }
 
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
-func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
-	if p.open && len(p.waiting) > 0 && d.now-p.waiting[0].since > overloadQueueWait {
+// What has piled up in an outage fills the pipe too, and shows no shortage until it is refused.
+func (d *Dispatcher) findsQueueFull(r *request, rt *route, p *pipe) bool {
+	if p.open && !rt.catchingUp && len(p.waiting) > 0 && d.now-p.waiting[0].since > overloadQueueWait {
 		d.noteShortage(r) // others are not refused yet, but should not wait behind waste
 	}
 	return r.justArrived(p) && !r.Place.Light && p.clogged(d.now)
@@ -140,7 +141,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.finish(r, Refused(mirrorLate), d.timing.BriefHold)
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(d.shardDown()), d.timing.BriefHold)
-	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, p)):
+	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, rt, p)):
 		d.shed(r, Overloaded)
 	case !d.asking(r, rt) && p.clear(r, d.now):
 		d.send(r, rt, p)
@@ -173,7 +174,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 		if !d.asksFollower(r, rt) {
 			d.giveUp(r, d.shardDown())
 		}
-	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
+	case d.withholds(r, rt, p), d.findsQueueFull(r, rt, p):
 		d.shed(r, Overloaded)
 	case d.gathers(r, rt):
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:

@@ -122,9 +122,10 @@ func (d *Dispatcher) noteAccepted(r *request) {
 // Stuck reports whether no spend has just been accepted promptly.
 func (v *View) Stuck(now Instant) bool { return now-Instant(v.promptAt.Load()) > promptly }
 
-// CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage.
+// CatchingUp reports whether a shard's leader says that it is working off the backlog of an outage, or no shard has one.
 func (v *View) CatchingUp() bool {
-	return len(v.Nodes.Live(func(r *netview.Report) bool { return r.Leader && r.CatchingUp })) > 0
+	leaders := v.Nodes.Live(func(r *netview.Report) bool { return r.Leader })
+	return len(leaders) == 0 || slices.ContainsFunc(leaders, func(r netview.Report) bool { return r.CatchingUp })
 }
 
 // ShardsWait returns how long a new spend would queue at over half of the shards.

@@ -71,7 +71,7 @@ func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 		g.view.CatchUp(env.Roster(), turn)
 	})
 	loop.Every(g.Loop, g.controller.Interval(), g.observe)
-	m.run.gateways = append(m.run.gateways, g)
+	m.run.gateways[m.id.Index] = g
 	return g, nil
 }
 

@@ -36,6 +36,7 @@ import (
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/test/sim"
 	"keelstone.example/keelstone/test/sim/load/work"
 )
@@ -85,6 +86,7 @@ type run struct {
 	sent      requests.Sent // as among the streams of one Client
 	offered   traffic
 	failing   bool // certification is
+	switching bool // other programs are about to take over
 
 	requests  []*request // oldest first
 	certified []*request
@@ -144,7 +146,7 @@ func Run(name string, seed uint64, round time.Duration, log io.Writer) (Report, 
 }
 
 func (r *run) startMachines() {
-	r.shared = &resource{world: r.World, capacity: r.SharedCores}
+	r.shared, r.gateways = &resource{world: r.World, capacity: r.SharedCores}, make([]*gateway, r.gatewayCount())
 	for _, id := range r.Roster.Nodes {
 		if id.Role != roster.Operator {
 			r.addMachine(id)
@@ -185,8 +187,12 @@ func (m *machine) startReplica(env loop.Env) (loop.Handler, error) {
 	if _, original := r.Genesis.Cut.Of(m.id.Shard); original {
 		leaves = r.genesis
 	}
+	var early *outline.Early
+	if m.heir {
+		early = outline.NewEarly(env.FS, env.Shape)
+	}
 	return shard.Start(env, shard.Config{
-		Genesis: r.Genesis, Leaves: leaves, MemoryCap: r.Spare,
+		Genesis: r.Genesis, Leaves: leaves, MemoryCap: r.Spare, Early: early, Switching: func() bool { return r.switching },
 		OpenBucket: func(string) (bucket.Bucket, error) { return &r.bucket, nil },
 		Store:      leafstore.Options{MinMemtable: 1 << 14, BlockPages: 8, Workers: 1, Fillers: 1},
 		Log:        shardlog.Config{SegmentBytes: 64 << 20 / work.Scale, TailBytes: 1 << 30 / work.Scale},

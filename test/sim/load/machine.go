@@ -41,6 +41,7 @@ type machine struct {
 	away                time.Duration // added to each message that it sends
 	toGateways          time.Duration // and to each of its answers
 
+	heir         bool // its process has taken over from another program's
 	process      *process
 	status       wire.Status
 	syncs, reads atomic.Int64 // ever

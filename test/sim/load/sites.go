@@ -154,9 +154,6 @@ func (s *site) crash() func() {
 	return func() {
 		for _, m := range s.machines {
 			m.Restart()
-			if last := len(s.gateways) - 1; m.id.Role == roster.Gateway {
-				s.gateways[m.id.Index], s.gateways = s.gateways[last], s.gateways[:last]
-			}
 		}
 	}
 }
