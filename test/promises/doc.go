@@ -2,7 +2,7 @@
 // promises. It shares no code with the product: its verifier is written from
 // docs/reference/formats.md, and its gateway client from the .proto file.
 //
-// A Checker reads any number of histories (docs/bench.md) as one record, in one
+// A Checker reads any number of histories (docs/reference/bench.md) as one record, in one
 // pass. It keeps about 170 bytes for each state, and a request only while that
 // is unanswered. Finish then reads the network back: every round, consistency
 // proofs between them, and every state that the record tried to spend.
