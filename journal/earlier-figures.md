@@ -175,7 +175,7 @@ A spend takes 2.9 packets each way, and **packets are what limit a gateway**: th
 | Two certifiers go silent | 1,011 ms | 1,575 ms | None | None |
 | A leader's machine goes silent | 945 ms | 1,680 ms | None | None |
 
-**A full link** is simulated at three times its capacity. One that is capped in bytes then serves 82 to 110% of that, and one capped in packets 38%, as the refused phones' packets take the rest. Real processes did far worse: [a crowd's Hellos alone can fill a link](../docs/known-issues.md).
+**A full link** is simulated at three times its capacity. One that is capped in bytes then serves 82 to 110% of that, and one capped in packets 38%, as the refused phones' packets take the rest. Real processes did far worse: [a crowd's Hellos alone can fill a link](../test/known/list.csv).
 
 The next table is from the one machine, while it was busy with other work. The link is `go run ./benchmarks/mobilelink`, at 60 ms and 1% loss each way, and the load is `bench --phone-share 1 --phone-carrier C`.
 

@@ -8,7 +8,7 @@
 that round, and its peer the entries after it.
 
 **Fix.** Such a copy is refused, and the replica copies a round that has roots. The fear no longer holds, by reading: a replica that is loading now
-[stands for election](../../docs/design/certification.md#the-log) to pass its entries on, so the peer gets to such a round. A shard that is not born yet no longer skips to a round without roots.
+[stands for election](../../docs/design/log.md#elections) to pass its entries on, so the peer gets to such a round. A shard that is not born yet no longer skips to a round without roots.
 
 **Test.** `TestWrongLeavesOfAThinRoundAreNotMergedThoughTheShardHasMovedSince` fails without it.
 

@@ -20,7 +20,7 @@ Every run was checked for accepted spends settling, one binding for each state, 
 | Any one of four sites can be lost | Sites killed, silent, frozen, slow and flapping. A seat restored three times beside two liars | 10,529 | Kept. None was refused, and the longest wait was 2.7 s |
 | Overload refuses the excess, and lets nothing expire | 16,000 a second for 12 s at two gateways on one core, with a leader killed | 13,432, a sixteenth | None expired or was lost, and none of 4,704 refusals was false. **7 of 7,433 accepted spends got their proofs late,** one by 12 s |
 
-The three late spends that were traced were single calls, certified nine rounds before their deadlines. Their answers came within 0.1 s of each other, as the surging client finished. Whether the gateway or the client held them is not known. The last record met the same. The [known issue](../../docs/known-issues.md) of late proofs in overload speaks of frozen certifiers, and here none was frozen.
+The three late spends that were traced were single calls, certified nine rounds before their deadlines. Their answers came within 0.1 s of each other, as the surging client finished. Whether the gateway or the client held them is not known. The last record met the same. The [known issue](../../test/known/list.csv) of late proofs in overload speaks of frozen certifiers, and here none was frozen.
 
 The rule `denied` did not fail. [Its change](../bugs/denied-took-two-wallets-for-one.md) was read, though not the record behind it: it excuses only what the promise already leaves out.
 
