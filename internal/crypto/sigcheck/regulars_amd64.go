@@ -12,10 +12,10 @@ import (
 
 const (
 	// A key earns a table by this many valid signatures in one period. Checked alone, they took twice what the table does.
-	regularAfter = 128
+	regularAfter = 20
 	// regularsPeriod counts valid signatures. A key that has none in a whole period loses its table.
 	regularsPeriod = 1 << 16
-	// maxTables take 9 MiB. It also bounds how many can be built in a period, to about 3 µs a signature.
+	// maxTables take 9 MiB. It also bounds how many can be built in a period, to about 0.5 µs a signature.
 	maxTables  = 64
 	maxSigners = 1024
 	// A larger batch shares its doublings among so many that tables would slow it.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 )
 
 // Most of a lone check is 252 doublings, each of which waits for the last. With a table of the
@@ -25,17 +26,17 @@ type Table struct {
 	key  [32]byte
 }
 
-// NewTable takes as long as some sixty checks without one. It returns nil for a key that can sign nothing.
+// NewTable takes as long as some ten checks without one. It returns nil for a key that can sign nothing.
 func NewTable(key *[32]byte) *Table {
 	unit, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil || hasSmallOrder(key) {
 		return nil
 	}
-	var encoded [][32]byte
+	multiples := make([]edwards25519.Point, 0, places*pointsAPlace)
 	for range places {
 		p := edwards25519.NewIdentityPoint()
 		for range pointsAPlace {
-			encoded = append(encoded, [32]byte(p.Bytes()))
+			multiples = append(multiples, *p)
 			p.Add(p, unit)
 		}
 		for range keyWindowBits {
@@ -43,8 +44,30 @@ func NewTable(key *[32]byte) *Table {
 		}
 	}
 	t := &Table{key: *key}
-	new(decoder).decode(t.rows[:], make([]bool, len(encoded)), encoded, make([][32]byte, len(encoded)))
+	encoded, xs := encodeAll(multiples)
+	new(decoder).decode(t.rows[:], make([]bool, len(encoded)), encoded, xs)
 	return t
+}
+
+// encodeAll returns each point's encoding, and its x. They share one inversion, where Point.Bytes takes one each.
+func encodeAll(points []edwards25519.Point) (encoded, xs [][32]byte) {
+	before := make([]field.Element, len(points)) // the product of the earlier points' Z, which is never zero
+	rest := new(field.Element).One()
+	for i := range points {
+		_, _, z, _ := points[i].ExtendedCoordinates()
+		before[i].Set(rest)
+		rest.Multiply(rest, z)
+	}
+	rest.Invert(rest)
+	encoded, xs = make([][32]byte, len(points)), make([][32]byte, len(points))
+	for i := range slices.Backward(points) {
+		x, y, z, _ := points[i].ExtendedCoordinates()
+		inverse := before[i].Multiply(&before[i], rest)
+		rest.Multiply(rest, z)
+		xs[i], encoded[i] = [32]byte(x.Multiply(x, inverse).Bytes()), [32]byte(y.Multiply(y, inverse).Bytes())
+		encoded[i][31] |= byte(x.IsNegative()) << 7
+	}
+	return encoded, xs
 }
 
 // baseTable is that of -B.
