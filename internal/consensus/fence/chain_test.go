@@ -35,7 +35,7 @@ func TestASeatNotesNoRivalOfItsLastMark(t *testing.T) {
 	claim := c.claim(3, 0, 1)
 	c.want(claim, c.note(claim, 5), c.noted(0, 3, 5))
 	c.seat(0).Restart()
-	c.want(claim, c.rivalNote(claim, 4, 9), nil)
+	c.want(claim, c.rivalNote(claim, 4, 9), &Heard{Term: 3})
 	c.want(claim, c.rivalNote(claim, 4, 5), c.noted(0, 3, 5))
 	c.want(claim, c.rivalNote(claim, 3, 4), c.noted(0, 3, 5))
 	c.want(claim, c.note(claim, 9), c.noted(0, 3, 9))
@@ -51,11 +51,11 @@ func TestASeatSkipsMarksOnlyOnAProof(t *testing.T) {
 	otherGeneration.Generation++
 	for _, p := range []*Proof{nil, c.proofOf(3, 8, 1, 2, 3, 4), c.proofOf(3, 8, 1, 2, 3, 4, 4), c.proofOf(3, 7, 1, 2, 3, 4, 5), c.proofOf(2, 8, 1, 2, 3, 4, 5), otherGeneration} {
 		later.Proof = p
-		c.want(claim, later, nil)
+		c.want(claim, later, &Heard{Term: 3})
 	}
 	rival := c.rivalNote(claim, 4, 9)
 	rival.Proof = c.proofOf(3, 4, 1, 2, 3, 4, 5)
-	c.want(claim, rival, nil)
+	c.want(claim, rival, &Heard{Term: 3})
 	later.Proof = c.proofOf(3, 8, 1, 2, 3, 4, 5)
 	c.want(claim, later, c.noted(0, 3, 9))
 }
@@ -76,7 +76,7 @@ func TestASeatThatLostItsDataNotesNoRivalOfWhatItHelpedToMark(t *testing.T) {
 	if g := c.call(claim.Owner(), 0, &Ask{claim}).(*Granted).Grant; g.Noted != nil || g.Mark.Index != 9 {
 		t.Fatalf("its grant names %v as its own, and %v as the highest", g.Noted, g.Mark)
 	}
-	c.want(claim, c.rivalNote(claim, 4, 10), nil)
+	c.want(claim, c.rivalNote(claim, 4, 10), &Heard{Term: 3})
 	c.want(claim, c.note(claim, 7), c.noted(0, 3, 7))
 }
 
@@ -91,7 +91,7 @@ func TestASeatThatLostItsDataTakesAMarkThatThreePeersShowForItsOwn(t *testing.T)
 	wiped.EndDoubt()
 	c.Run(time.Second)
 	c.seat(0).Restart()
-	c.want(claim, c.rivalNote(claim, 4, 9), nil)
+	c.want(claim, c.rivalNote(claim, 4, 9), &Heard{Term: 3})
 }
 
 func TestALeaderCountsOnlyNotesThatItsFollowersWillTake(t *testing.T) {

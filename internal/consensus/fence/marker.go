@@ -198,6 +198,13 @@ func (m *Marker) Proof() *Proof { return m.tally.widened() }
 // Witnessed reports whether five certifiers noted a mark sent within WitnessWindow.
 func (m *Marker) Witnessed() bool { return m.env.Elapsed() < fifthHighest(m.vouched) }
 
+// Stranded reports whether five certifiers answer, fewer note the marks, and the proof needs a key that has since been
+// retired. A seat that is far behind can then skip to no mark of this term. It needs no proof to note a later term's.
+func (m *Marker) Stranded() bool {
+	answered := fifthHighest(m.heard) > m.env.Elapsed()-WitnessWindow+Silence(m.env.Network.RoundLength)
+	return answered && !m.Witnessed() && m.Proof().Marked(m.env.Network.ID, m.env.Roster(), m.claim.Shard, m.tally.tips.linkAt) < m.Marked()
+}
+
 // DuesNoted reports whether five certifiers have noted a mark that came with dues.
 func (m *Marker) DuesNoted() bool { return fifthHighest(m.vouched) > m.blindAt+WitnessWindow }
 

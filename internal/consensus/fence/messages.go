@@ -44,7 +44,7 @@ type Noted struct {
 	Warrant    *wire.Warrant // the same
 }
 
-// Heard answers a Note that a certifier may not note yet. It says only that the
+// Heard answers a Note that a certifier may not note yet, or that does not follow its last. It says only that the
 // certifier will agree to no restart of the shard for the Silence.
 type Heard struct {
 	_    struct{} `cbor:",toarray"`

@@ -56,7 +56,7 @@ func (p *Proof) within(links Links) []SeatNote {
 }
 
 // Marked returns the index up to which five seats have noted a log's own entries, or zero.
-// A term can outlast the certifiers that noted its marks, so their former keys count.
+// Only present keys count, as a retired one may be in anyone's hands. The leader renews its proof: see Marker.Stranded.
 func (p *Proof) Marked(network proof.Hash, nodes *roster.Roster, shard uint16, links Links) uint64 {
 	notes := p.within(links)
 	if len(notes) < proof.Quorum {
@@ -64,12 +64,8 @@ func (p *Proof) Marked(network proof.Hash, nodes *roster.Roster, shard uint16, l
 	}
 	var noted [roster.Seats]uint64
 	for i, valid := range p.verify(network, nodes, shard, notes, links) {
-		r := notes[i]
-		seat, _ := nodes.Node(roster.CertifierName(int(r.Seat)))
-		if valid || slices.ContainsFunc(seat.FormerKeys, func(key ed25519.PublicKey) bool {
-			return !slices.Contains(sigcheck.Messages(p.signed(network, key, shard, r, links)), false)
-		}) {
-			noted[r.Seat] = r.Index
+		if valid {
+			noted[notes[i].Seat] = notes[i].Index
 		}
 	}
 	return fifthHighest(noted)

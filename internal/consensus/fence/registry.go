@@ -220,8 +220,11 @@ func (r *Registry) note(n *Note, verified bool) any {
 		return nil
 	}
 	overtaken := byTip(n.Mark.Tip(), rec.Noted) <= 0 && !r.forgot(n.Claim.Shard)
-	if !r.mayNote(n.Claim) || !overtaken && !r.follows(n) {
+	if !r.mayNote(n.Claim) {
 		return nil
+	}
+	if !overtaken && !r.follows(n) {
+		return &Heard{Term: n.Claim.Term, Sent: n.Sent}
 	}
 	r.noteDues(n)
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.

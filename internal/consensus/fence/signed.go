@@ -222,10 +222,10 @@ func (t *Mandate) Attested(network proof.Hash, r *roster.Roster) bool {
 	return t.signers(network, r, signedNowBy) >= vouchers || t.Granted(network, r)
 }
 
-// Verified returns the mandate with only the grants that a present or a former key signed.
+// Verified returns the mandate with only the grants that present keys signed.
 func (t *Mandate) Verified(network proof.Hash, r *roster.Roster) Mandate {
 	return Mandate{t.Claim, slices.DeleteFunc(slices.Clone(t.Grants), func(g Grant) bool {
-		return !signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, t.Claim, t.Generation), g.Signature)
+		return !g.valid(network, r, t.Claim, t.Generation)
 	}), t.Generation}
 }
 

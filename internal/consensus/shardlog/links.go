@@ -14,7 +14,8 @@ import (
 // entry therefore has a link, a hash of it and of the link before. Acknowledgements, marks and grants all name a link. Five seats
 // note each mark, and none a rival of its last. So if none of them lies, one of any three grants covers every marked entry. So:
 //
-//   - A follower stores an entry only if its log can then still come to hold the marks of three of its leader's grants.
+//   - A follower stores an entry only if its log can then still come to hold the marks of three of its leader's grants. Retired
+//     keys' do not count. If it lacks only those it asks for a Trace, and the leader makes way for a term with new grants.
 //   - It acknowledges nothing of the new term until it holds them, and drops nothing for that leader afterwards.
 //   - It takes no leader's word that an entry is marked: see proofs.go.
 //   - Marks that it lacks may be on another branch of its last term. It gives up entries for those only on a Trace.
@@ -159,7 +160,7 @@ func (l *Log) vouchesFor(leader int, e wal.Entry) bool {
 			held++
 		}
 	}
-	return held >= grantsToHold
+	return held >= grantsToHold || l.opened(leader)
 }
 
 // holdsWith reports whether the log answers for a grant once it ends with a new entry.
@@ -170,8 +171,11 @@ func (l *Log) holdsWith(e wal.Entry, g fence.Grant) bool {
 
 // agreesWithGrants reports whether a log that ends with a new entry could hold enough of the marks in a leader's grants.
 func (l *Log) agreesWithGrants(leader int, e wal.Entry) bool {
+	if l.opened(leader) {
+		return true
+	}
 	var agreeing, ifTraced, contradicted int
-	last := l.wal.Last()
+	last, retired := l.wal.Last(), proof.Quorum-len(l.mandates[leader].Grants)
 	for _, g := range l.mandates[leader].Grants {
 		switch mark := g.Noted; {
 		case l.holdsWith(e, g):
@@ -187,7 +191,7 @@ func (l *Log) agreesWithGrants(leader int, e wal.Entry) bool {
 	}
 	if contradicted > proof.Quorum-grantsToHold {
 		l.vetting.ban(leader, errContradictsGrant)
-	} else if agreeing < grantsToHold && agreeing+ifTraced >= grantsToHold {
+	} else if agreeing < grantsToHold && agreeing+ifTraced+retired >= grantsToHold {
 		l.askForTrace(leader)
 	}
 	return agreeing >= grantsToHold

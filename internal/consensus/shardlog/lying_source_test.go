@@ -6,10 +6,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 // The seats may let the entry's only other holder go, on the learner's word. Two of them have the rival.
@@ -78,24 +76,4 @@ func TestALearnerGivesUpWhatItHeldForALaterTermsMarks(t *testing.T) {
 			t.Fatalf("its log ends at %v, and lacks the mark %v", learner.log.wal.Last(), last.Position)
 		}
 	}
-}
-
-// A term can outlast the certifiers that granted it, so followers take a retired key's grant.
-func TestOpenALiarWithARetiredKeyReplacesNoMarkedEntry(t *testing.T) {
-	c := newTurncoat(t)
-	rival := c.before.longer("rival", 1)
-	c.feed(c.other, rival)
-	c.mark(rival, nil, 5, 6)
-	seat := c.certifiers[0]
-	retired := seat.Key
-	seat.Kill()
-	seat.Key = c.Rekey(seat.Name)
-	seat.Restart()
-	c.showOnly(0, 1, 2, 5, 6)
-	tip := rival.tip()
-	c.mandate.Grants[0] = fence.SignGrant(c.Network.ID, retired, c.mandate.Claim, c.mandate.Generation, 0, fence.Mark{Term: tip.Term, Index: tip.Index, Link: tip.Link}, &tip)
-	opened := rival.with(c.term, nil)
-	c.feed(c.other, opened[1:])
-	_, acked := c.acks[opened.tip()]
-	known.Check(t, !acked, "a follower acknowledges a new term after the rival, and so the seats would mark that")
 }

@@ -1,20 +1,19 @@
 package shardlog
 
 import (
-	"bytes"
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
 )
 
 // Raft follows whoever speaks as a leader. So a replica takes a leader's messages only from a peer
 // that has shown its mandate for that term. The request for votes carries it, and so does each
 // heartbeat, for a follower that missed the election or has been restarted since.
 
-// mandates has the last that each peer has shown, without the grants that this replica cannot verify.
+// mandates has the last that each peer has shown, with only the grants of present keys. A retired key may be in
+// anyone's hands, so its grant shows who owns a term, and never which entries were marked.
 type mandates [roster.MaxReplicas]fence.Mandate
 
 func (l *Log) mandated(peer int, term uint64) bool { return l.mandates[peer].Claim.Term == term }
@@ -32,26 +31,33 @@ func (l *Log) authorised(peer int, s *Signal) bool {
 	return l.mandated(peer, s.Term)
 }
 
-// rosterWithCommittee is the roster, in which each seat's key in the newest committee counts as a former one. A replica
+// rosterWithCommittee is the roster, with each key of the newest committee that is later than any that it lists. A replica
 // that has missed a rotation takes no roster that names a new certifier, but it still learns the handovers.
 func (l *Log) rosterWithCommittee() *roster.Roster {
 	if l.config.Committee == nil {
 		return l.env.Roster()
 	}
 	nodes, committee := l.env.Roster(), l.config.Committee()
-	unlisted := func(n roster.Node) bool {
-		return n.Role == roster.Certifier && !bytes.Equal(n.Key, committee[n.Index][:])
+	succeeded := func(n roster.Node) bool { // a key that the roster does not list may also be one that it has forgotten
+		return !n.Had(committee[n.Index][:]) && n.ForgottenKeys == 0
 	}
-	if !slices.ContainsFunc(nodes.Certifiers(), unlisted) {
-		return nodes
-	}
-	nodes = nodes.Next()
-	for i := range nodes.Nodes {
-		if n := &nodes.Nodes[i]; unlisted(*n) {
-			n.FormerKeys = append(n.FormerKeys, committee[n.Index][:])
+	for _, n := range nodes.Certifiers() {
+		if succeeded(n) {
+			nodes = nodes.Next()
+			nodes.Rekey(n.Name, committee[n.Index][:])
 		}
 	}
 	return nodes
+}
+
+// opened reports whether the log vouches for an entry of a leader's term. It then holds all that earlier terms marked, and needs no grants.
+func (l *Log) opened(leader int) bool {
+	return l.wal.Last().Term == l.mandates[leader].Claim.Term && l.wal.Vouched()
+}
+
+// grantRetired reports whether a key that granted this leader's term is no longer a seat's.
+func (l *Log) grantRetired() bool {
+	return len(l.leading.mandate.Verified(l.env.Network.ID, l.env.Roster()).Grants) < proof.Quorum
 }
 
 // reviewMandate ends a term whose grants a new roster has no keys for. A restarted follower might never follow it.

@@ -98,5 +98,7 @@ func (l *Log) heedRumour() {
 		r.giveWay()
 		l.noteLaterTerm()
 		l.stepDown("marks are being refused for a later term")
+	} else if s.unwitnessed >= rumourTicks && s.marker.Stranded() {
+		l.stepDown("the proof of its last mark needs a retired key")
 	}
 }

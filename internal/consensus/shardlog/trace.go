@@ -41,6 +41,10 @@ func (l *Log) askForTrace(leader int) {
 // onTraceRequest answers one request of a follower at a time. One whose mark is before the log's base must wait for the rounds.
 func (l *Log) onTraceRequest(peer int, request *TraceRequest) {
 	s := l.leading
+	if s != nil && l.grantRetired() {
+		l.stepDown("a follower needs grants in place of a retired key's")
+		return
+	}
 	if _, held := l.wal.At(request.After); s == nil || s.tracing[peer] || !held {
 		return
 	}

@@ -1,0 +1,107 @@
+package shardlog
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// retire gives a seat a new key, and returns the old.
+func (s *shard) retire(seat int) ed25519.PrivateKey {
+	n := s.certifiers[seat]
+	retired := n.Key
+	n.Kill()
+	n.Key = s.Rekey(n.Name)
+	n.Restart()
+	return retired
+}
+
+func TestALiarWithARetiredKeyReplacesNoMarkedEntry(t *testing.T) {
+	c := newTurncoat(t)
+	rival := c.before.longer("rival", 1)
+	c.feed(c.other, rival)
+	c.mark(rival, nil, 5, 6)
+	retired := c.retire(0)
+	c.showOnly(0, 1, 2, 5, 6)
+	tip := rival.tip()
+	c.mandate.Grants[0] = fence.SignGrant(c.Network.ID, retired, c.mandate.Claim, c.mandate.Generation, 0, fence.Mark{Term: tip.Term, Index: tip.Index, Link: tip.Link}, &tip)
+	opened := rival.with(c.term, nil)
+	c.feed(c.other, opened[1:])
+	if _, acked := c.acks[opened.tip()]; acked {
+		t.Fatal("a follower acknowledges a new term after the rival, and so the seats would mark that")
+	}
+	c.leave()
+}
+
+// The shard's own checks fail the test if any replica reads the rival.
+func TestRetiredKeysProveNoRivalOfAMarkedEntry(t *testing.T) {
+	c := newTurncoat(t)
+	rival := c.before.longer("rival", 2)
+	c.feed(c.other, rival)
+	c.mark(rival, nil, 5, 6)
+	forged := &fence.Proof{Term: c.term}
+	for seat := range 3 {
+		c.answers[seat] = fence.SignNoted(c.Network.ID, c.retire(seat), 0, uint8(seat), rival.tip(), 0)
+	}
+	for _, seat := range []uint8{0, 1, 2, 5, 6} {
+		forged.Notes = append(forged.Notes, fence.SeatNote{Seat: seat, Index: rival.tip().Index, Signature: c.answers[seat].Signature})
+	}
+	c.Run(time.Second)
+	c.other.log.Handle(c.self, forged)
+	c.proof = forged
+	if c.mark(rival, nil, 3); c.answers[3] != nil && c.answers[3].Index == rival.tip().Index {
+		t.Fatal("a seat has skipped from the marked entry to its rival")
+	}
+	c.leave()
+}
+
+// Three of the term's five grants are retired, and the only follower that is left has lost its log.
+func TestAFollowerThatNeedsRetiredGrantsGetsANewTerm(t *testing.T) {
+	s, a, b, c := settled(t)
+	term := a.term
+	for _, g := range a.log.leading.mandate.Grants[:3] {
+		s.retire(int(g.Seat))
+		s.commit(1)
+	}
+	b.Restart()
+	s.commit(1)
+	if s.converge(); a.term != term {
+		t.Fatalf("term %d ended, though no follower needed its grants", term)
+	}
+	c.Kill()
+	b.restore(disk.NewMem())
+	s.await("a new term", 10*time.Second, func() bool { return s.leader() != nil && s.leader().term > term })
+	s.commit(1)
+	s.converge()
+}
+
+// Two seats are far behind. One of the five that noted the last mark is retired, and another dies.
+func TestSeatsThatCannotSkipOnARetiredKeysNoteGetANewTerm(t *testing.T) {
+	s, a, _, _ := settled(t)
+	s.Hook = func(p *simloop.Packet) { p.Drop = p.To == s.certifiers[5] || p.To == s.certifiers[6] }
+	s.commit(40)
+	s.certifiers[0].Kill()
+	s.Rekey(s.certifiers[0].Name)
+	s.certifiers[1].Kill()
+	s.Hook = nil
+	term := a.term
+	s.await("a new term", 10*time.Second, func() bool { return s.leader() != nil && s.leader().term > term })
+	s.commit(1)
+	s.converge()
+}
+
+// A new term could not begin, and the leader must stay to say that it refuses spends.
+func TestALeaderWhoseProofIsRetiredStaysWhileThreeSeatsAreDown(t *testing.T) {
+	s, a, _, _ := settled(t)
+	for _, n := range s.certifiers[:3] {
+		n.Kill()
+		s.Rekey(n.Name)
+	}
+	if s.Run(10 * time.Second); s.leader() != a {
+		t.Fatalf("it has stepped down\n%s", s.describe())
+	}
+}
