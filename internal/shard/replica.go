@@ -94,6 +94,7 @@ type Replica struct {
 	lead       lead.Policy
 
 	hindrance  string // why it could not serve as leader, at the last pulse
+	forgeries  forgeries
 	announced  announcement
 	copyBooked time.Duration // the pages that learners have asked for take until then
 
@@ -186,6 +187,8 @@ func (r *Replica) route(from roster.Node, m any) {
 		}
 	case *cosign.Request:
 		r.cosigner.Take(from, m)
+	case *wire.Forgery:
+		r.checkForgery(from, m)
 	case *wire.Submit:
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:

@@ -1,11 +1,13 @@
 package check
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/vitals"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -209,6 +211,13 @@ func (c *Checker) startPart(s *shard) bool {
 	return false
 }
 
+// unsignedError names a spend that a part refers to.
+type unsignedError wire.Forgery
+
+func (e unsignedError) Error() string {
+	return fmt.Sprintf("entry %d has no spend %d that its owner signed", e.Index, e.Slot)
+}
+
 // checkPart is a job. It takes the part's subtrees one step further, and returns its leaves.
 func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) ([]proof.Leaf, error) {
 	leaves := make([]proof.Leaf, len(m.Refs)/wire.RefSize)
@@ -216,7 +225,7 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) ([]pro
 		index, slot := m.Ref(i)
 		e := entries[index-m.Base]
 		if slot >= len(e.valid) || !e.valid[slot] {
-			return nil, fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
+			return nil, unsignedError{Index: index, Slot: uint16(slot)}
 		}
 		if m.Round > e.lastRound {
 			return nil, fmt.Errorf("entry %d has a spend whose last round is %d", index, e.lastRound)
@@ -233,6 +242,9 @@ func (c *Checker) reject(s *shard, b *build, p *part, err error) {
 	badSlices.Inc()
 	vitals.NoteFalse(b.leader)
 	c.env.Log.Warn("refused a slice", "from", b.leader, "round", b.id.Round, "error", err)
+	if forgery, is := errors.AsType[unsignedError](err); is { // followers store a large entry unchecked
+		loop.Broadcast(c.env, c.env.Roster().Replicas(s.id), new(wire.Forgery(forgery)))
+	}
 	s.drop(b)
 	s.discard(func(index uint64) bool {
 		_, used := slices.BinarySearch(p.uses, uint16(index-p.Base))

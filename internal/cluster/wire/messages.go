@@ -65,6 +65,7 @@ var messages = []listing{
 	{5, "wire.SliceNeed", Control, from{certifier, checker}},
 	{236, "wire.Inherited", Control, from{aggregator}},
 	{237, "wire.Lacking", Control, from{certifier, checker}},
+	{228, "wire.Forgery", Control, from{certifier, checker}},
 
 	// Its followers check their cuts against the log.
 	{108, "cosign.Request", Control, from{aggregator}},

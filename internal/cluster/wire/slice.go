@@ -12,6 +12,7 @@ func init() {
 	Register[Attestation]()
 	Register[StepQuery]()
 	Register[SliceNeed]()
+	Register[Forgery]()
 }
 
 // Bounds on log entries and slices.
@@ -82,6 +83,13 @@ type Attestation struct {
 // StepQuery asks for an Attestation that is overdue, or of an epoch that has
 // ended. A certifier that lacks some of the slice answers with a SliceNeed.
 type StepQuery struct{ StepID }
+
+// Forgery tells every replica of a shard that a slice was refused for a spend that its owner did not sign.
+// It binds nothing: each checks that spend in its own log.
+type Forgery struct {
+	Index uint64 // of the log entry
+	Slot  uint16
+}
 
 // SliceNeed asks a shard's leader to send again what a certifier lacks.
 type SliceNeed struct {

@@ -60,6 +60,18 @@ func (l *Log) grantRetired() bool {
 	return len(l.leading.mandate.Verified(l.env.Network.ID, l.env.Roster()).Grants) < proof.Quorum
 }
 
+// Depose ends a term whose leader has logged what no honest one would, unless it is over.
+func (l *Log) Depose(term uint64) {
+	switch {
+	case l.closed || l.wal.Term() != term:
+	case l.leading != nil: // its memory may be bad, and it may have no follower
+		l.stepDown("it has logged a false entry")
+		l.settleLater()
+	default:
+		l.Challenge()
+	}
+}
+
 // reviewMandate ends a term whose grants a new roster has no keys for. A restarted follower might never follow it.
 func (l *Log) reviewMandate() {
 	if l.leading != nil && !l.leading.mandate.Granted(l.env.Network.ID, l.env.Roster()) {

@@ -18,6 +18,7 @@ import (
 // were signed. Its signatures are checked only on doubt:
 //
 //   - by a new leader, before it takes any spend or offers any slice;
+//   - by every replica, for the one spend that a seat has refused, so as to be rid of the leader;
 //   - by a follower that is asked to cosign fewer leaves than there are spends;
 //   - by a replica that misses a round's root, or has none to compare with;
 //   - by an archiver, if another leader logged it, or a round took fewer leaves than there are spends.
@@ -27,7 +28,7 @@ import (
 
 const (
 	// vettedSpends is the most in an entry that a follower checks before it stores it. A shard with entries
-	// so small has time to spare, and is then rid of a leader that lies at once, and not after seven rounds.
+	// so small has time to spare, and is then rid of a leader that lies before the entry is marked.
 	vettedSpends = 64
 	maxCheckJobs = 16
 )
@@ -51,6 +52,16 @@ func forgedIn(network proof.Hash, spends spendbatch.Batch) []bool {
 		return unsigned(network, spends, count)
 	}
 	return nil
+}
+
+// ForgedAt reports whether a stored entry has a spend at a slot, and its owner did not sign that.
+func ForgedAt(network proof.Hash, data []byte, slot int) bool {
+	for i, spend := range SpendsOf(data).All() {
+		if i == slot {
+			return unsigned(network, spendbatch.Batch(spend), 1) != nil
+		}
+	}
+	return false
 }
 
 // Signed returns the spends that each stored entry offers a round, less any that its owner did not sign, and reports
