@@ -63,9 +63,10 @@ func (l *Log) grantRetired() bool {
 // Depose ends a term whose leader has logged what no honest one would, unless it is over.
 func (l *Log) Depose(term uint64) {
 	switch {
-	case l.closed || l.wal.Term() != term:
+	case l.closed || l.wal.Term() != term || l.leader == nobody:
 	case l.leading != nil: // its memory may be bad, and it may have no follower
 		l.stepDown("it has logged a false entry")
+		l.campaignAfter(l.jittered(restTime)) // any follower goes first
 		l.settleLater()
 	default:
 		l.Challenge()
