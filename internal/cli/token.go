@@ -37,6 +37,9 @@ func withTokens(cmd *cobra.Command, work func(t *operator.Tokens, args []string)
 		if tokens.Took {
 			warn(cmd, "took later tokens from the gateways; if you did not make them, check `keelstone token list` and run `keelstone operator rotate`")
 		}
+		if tokens.Notice != "" {
+			warn(cmd, "%s", tokens.Notice)
+		}
 		if tokens.Unsent == nil && len(tokens.Missed) > 0 {
 			warn(cmd, "%s did not answer, and will get this from the other gateways' machines", strings.Join(tokens.Missed, ", "))
 		}

@@ -30,10 +30,10 @@ type MachineReport struct {
 }
 
 // MachineSupply brings a machine's service what its gateways need, and is answered with a MachineStock.
-// Another machine may send only Has, and so asks for later tokens.
+// Another machine may send only Has, and so asks for other editions of the tokens.
 type MachineSupply struct {
-	Has    TokensStamp
-	Tokens *Tokens `cbor:",omitempty"`
+	Has    []proof.Signature `cbor:",omitempty"` // of the sender's editions
+	Tokens *Tokens           `cbor:",omitempty"`
 	// Certificate is for the machine's TLS key, and Authority the one that issued it. Both are PEM.
 	Certificate, Authority string `cbor:",omitempty"`
 	// Gateways are the URLs for its network file.
@@ -43,7 +43,7 @@ type MachineSupply struct {
 // MachineStock says what a machine has for its gateways, after a MachineSupply.
 type MachineStock struct {
 	Has TokensStamp
-	// Tokens is set if they are later than the asker's.
+	// Tokens is the first of its editions that the asker lacks, if any.
 	Tokens      *Tokens `cbor:",omitempty"`
 	TLSKey      []byte
 	Certificate string `cbor:",omitempty"`
@@ -54,8 +54,9 @@ type MachineStock struct {
 // Tokens is one edition of the gateways' tokens file, under the operator's signature.
 type Tokens struct {
 	TokensStamp
-	Zipped    []byte
-	Signature proof.Signature
+	Zipped        []byte
+	ZippedHistory []byte // which says what has been revoked
+	Signature     proof.Signature
 }
 
 // TokensStamp names an edition. Each operator's key counts its own from one.

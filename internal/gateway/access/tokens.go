@@ -218,6 +218,10 @@ func writeEdited(to io.Writer, path string, edit func(*policy) error) error {
 	if err := errors.Join(edit(p), p.check()); err != nil {
 		return err
 	}
+	return p.write(to)
+}
+
+func (p *policy) write(to io.Writer) error {
 	p.Version = policyVersion
 	encoder := json.NewEncoder(to)
 	encoder.SetIndent("", "  ")

@@ -51,6 +51,6 @@ func (s *service) metrics() *prometheus.Registry {
 	gauge("keelstone_machine_problems", "Problems that this machine's /readyz names.", func(r *wire.MachineReport) int { return len(r.Problems) })
 	gauge("keelstone_machine_roster_version", "Version of the roster that this machine's service follows.", func(r *wire.MachineReport) int { return int(r.Version) })
 	gauge("keelstone_machine_free_bytes", "Room on the disk that holds this machine's folder.", func(r *wire.MachineReport) int { return int(r.FreeBytes) })
-	gauge("keelstone_machine_tokens_serial", "Edition of the tokens that this machine's gateways have.", func(*wire.MachineReport) int { return int(s.supplies.tokens.Load().Stamp().Serial) })
+	gauge("keelstone_machine_tokens_serial", "Edition of the tokens that this machine's gateways have.", func(*wire.MachineReport) int { return int(s.supplies.tokens.Load().Newest().Stamp().Serial) })
 	return registry
 }

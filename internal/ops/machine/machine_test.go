@@ -292,9 +292,9 @@ func TestOnlyTheOperatorsLaterTokensAreTakenAndOnlyGatewaysMachinesGetThem(t *te
 	b.wantRunning("gateway-1")
 	operator, _ := b.rosters.current().Node(roster.OperatorName)
 	send := func(key ed25519.PrivateKey, serial uint64, file string) string {
-		tokens, err := joining.SignTokens(b.operator, key, serial, []byte(file))
+		tokens, err := joining.SignTokens(b.operator, key, serial, []byte(file), joining.History{})
 		b.must(err)
-		b.nodes.supplies.receive(operator, &wire.MachineSupply{Tokens: (*wire.Tokens)(tokens)})
+		b.nodes.supplies.receive(operator, tokens.Supply())
 		has, _ := os.ReadFile(b.nodes.own.Path("gateway-1/" + config.TokensFile))
 		return string(has)
 	}

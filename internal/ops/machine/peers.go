@@ -164,10 +164,10 @@ func (p *peers) shareTokens(ctx context.Context) {
 func (p *peers) askForTokens(ctx context.Context, fellow roster.Node) {
 	ctx, cancel := context.WithTimeout(ctx, 5*askEvery)
 	defer cancel()
-	answers, _ := gossip.Consult(ctx, p.transport, fellow, &wire.MachineSupply{Has: p.supplies.tokens.Load().Stamp()}) // it is repeated
+	answers, _ := gossip.Consult(ctx, p.transport, fellow, &wire.MachineSupply{Has: p.supplies.tokens.Load().Signatures()}) // it is repeated
 	for _, m := range answers {
 		if stock, ok := m.(*wire.MachineStock); ok {
-			_ = p.supplies.takeTokens((*joining.Tokens)(stock.Tokens)) // it logs, and this is repeated
+			_ = p.supplies.takeTokens(stock.Tokens) // it logs, and this is repeated
 		}
 	}
 }

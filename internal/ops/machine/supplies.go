@@ -30,17 +30,17 @@ type supplies struct {
 	rosters *rosters
 	log     *slog.Logger
 	changed func()
-	tokens  atomic.Pointer[joining.Tokens]
+	tokens  atomic.Pointer[joining.Shelf]
 	writing sync.Mutex
 }
 
 func newSupplies(own *joining.Folder, rosters *rosters, log *slog.Logger, changed func()) *supplies {
 	s := &supplies{own: own, rosters: rosters, log: log, changed: changed}
-	tokens, err := joining.ReadTokens(own.Dir)
+	tokens, err := joining.ReadShelf(own.Dir)
 	if err != nil {
 		log.Warn("cannot read its tokens, and will fetch them again", "error", err)
 	}
-	s.tokens.Store(tokens)
+	s.tokens.Store(&tokens)
 	return s
 }
 
@@ -49,7 +49,7 @@ func (s *supplies) receive(from roster.Node, m *wire.MachineSupply) *wire.Machin
 	f, stock := s.rosters.folder(), new(wire.MachineStock)
 	switch {
 	case from.Role == roster.Operator:
-		err := errors.Join(s.takeTokens((*joining.Tokens)(m.Tokens)), s.takeNetwork(m), s.passOn())
+		err := errors.Join(s.takeTokens(m.Tokens), s.takeNetwork(m), s.passOn())
 		if err != nil {
 			stock.Problem = err.Error()
 		}
@@ -59,25 +59,30 @@ func (s *supplies) receive(from roster.Node, m *wire.MachineSupply) *wire.Machin
 	case !runsGateways(f.Roster, from.On):
 		return nil
 	}
-	tokens := s.tokens.Load()
-	if stock.Has = tokens.Stamp(); tokens.Replaces(f, m.Has) {
-		stock.Tokens = (*wire.Tokens)(tokens)
+	shelf := *s.tokens.Load()
+	stock.Has = shelf.Newest().Stamp()
+	for _, e := range shelf {
+		if !slices.Contains(m.Has, e.Signature) && (e.Operator == f.OperatorKey || from.Role == roster.Operator) {
+			stock.Tokens = e.Tokens
+			break
+		}
 	}
 	return stock
 }
 
-// takeTokens keeps an edition if it is true, and later than the machine's.
-func (s *supplies) takeTokens(t *joining.Tokens) error {
+// takeTokens keeps an edition if it is true, and is later than the machine's or revokes more.
+func (s *supplies) takeTokens(t *wire.Tokens) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if !t.Replaces(s.rosters.folder(), s.tokens.Load().Stamp()) {
+	shelf, changed := s.tokens.Load().With(s.rosters.folder(), s.own.Name, t)
+	if !changed {
 		return nil
 	}
-	if err := t.Store(s.own.Dir); err != nil {
+	if err := shelf.Store(s.own.Dir); err != nil {
 		s.log.Error("cannot store new tokens", "error", err)
 		return err
 	}
-	s.tokens.Store(t)
+	s.tokens.Store(&shelf)
 	s.log.Info("took new tokens", "serial", t.Serial)
 	s.changed()
 	return nil
@@ -150,15 +155,15 @@ func (s *supplies) supply(dir string) error {
 }
 
 func (s *supplies) supplyTokens(dir string) error {
-	t := s.tokens.Load()
-	if t == nil {
+	shelf := *s.tokens.Load()
+	if shelf == nil {
 		return nil
 	}
-	path, edition := filepath.Join(dir, config.TokensFile), fmt.Appendln(nil, t.Operator, t.Serial, t.Hash)
+	path, edition := filepath.Join(dir, config.TokensFile), fmt.Appendln(nil, shelf.Signatures())
 	if given, _ := os.ReadFile(filepath.Join(dir, editionFile)); bytes.Equal(given, edition) && config.Exists(path) {
 		return nil
 	}
-	file, err := t.File()
+	file, err := shelf.File()
 	if err == nil {
 		err = config.WriteFile(path, file, 0o600)
 	}

@@ -135,7 +135,7 @@ func (o *Operator) equip(ctx context.Context, m roster.Machine, aliases []string
 	if err != nil {
 		return nil, err
 	}
-	stock, err := o.supply(ctx, m, &wire.MachineSupply{Has: tokens.Stamp(), Tokens: (*wire.Tokens)(tokens)})
+	stock, err := o.supply(ctx, m, tokens.Supply())
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +152,7 @@ func (o *Operator) equip(ctx context.Context, m roster.Machine, aliases []string
 	}
 	certificate, err := setup.CertifyMachine(o.Folder, stock.TLSKey, names)
 	if err == nil {
-		_, err = o.supply(ctx, m, &wire.MachineSupply{Has: stock.Has, Certificate: string(certificate), Authority: o.Network.CA})
+		_, err = o.supply(ctx, m, &wire.MachineSupply{Has: tokens.Supply().Has, Certificate: string(certificate), Authority: o.Network.CA})
 	}
 	return names, err
 }
@@ -209,7 +209,9 @@ func (o *Operator) TendMachines(ctx context.Context) error {
 		if err != nil {
 			o.Say(err.Error())
 		}
-		o.supplyAll(ctx, machines, &wire.MachineSupply{Has: tokens.Stamp(), Tokens: (*wire.Tokens)(tokens), Gateways: setup.URLsInUse(o.Network, o.Roster)})
+		supply := tokens.Supply()
+		supply.Gateways = setup.URLsInUse(o.Network, o.Roster)
+		o.supplyAll(ctx, machines, supply)
 	}
 	return o.WriteInvitation()
 }

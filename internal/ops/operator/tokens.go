@@ -31,6 +31,8 @@ type Tokens struct {
 	Unsent error
 	// Took says that Master was first brought up to date with what another copy of the folder had sent them.
 	Took bool
+	// Notice says that Master has lost what such a copy had revoked, if it has.
+	Notice string
 	// Reached counts the gateways on the other machines that have joined.
 	Reached int
 	// operator is the folder that Master is in, if that is the operator's.
@@ -136,9 +138,14 @@ func (t *Tokens) Open(ctx context.Context) error {
 // Publish replaces each copy with the master file.
 func (t *Tokens) Publish() error { return t.alone(t.writeCopies) }
 
-// Impose is Publish, and also gives the master file to the machines, whatever they have.
+// Impose is Publish, and also gives the master file to the machines, whatever they have had since. Revocations still hold.
 func (t *Tokens) Impose(ctx context.Context) error {
-	return t.alone(func() error { return t.viaMachines(ctx, true, t.writeCopies) })
+	return t.alone(func() error {
+		if err := t.viaMachines(ctx, true, func() error { return nil }); err != nil {
+			return err
+		}
+		return t.writeCopies()
+	})
 }
 
 // writeCopies writes all that it can, so that one bad folder keeps a revocation from no other gateway.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -16,45 +18,90 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/joining"
 	"keelstone.example/keelstone/internal/sys/sudo"
+	"keelstone.example/keelstone/proof"
 )
+
+// unrevokedFile is the operator's tokens file, as it was before it last took other copies' revocations.
+const unrevokedFile = "tokens.unrevoked.json"
 
 // editions signs the operator's tokens file for the machines that run gateways.
 //
 // The operator's folder may be an old copy, or restored, and so have no tokens. To sign its file would then bring back what
-// was revoked, and drop what was added. So an edition is signed only once a machine has said which it has.
+// was revoked, and drop what was added. So an edition is signed only once a machine has said which it has,
+// and every revocation that the folder had not heard of goes into its file first.
 type editions struct {
 	*Caller
 	key crypto.Signer
 
 	// own is the last that this folder signed or took, and newest the last that it or any machine has.
-	own, newest *joining.Tokens
+	own, newest *joining.Edition
+	others      joining.Shelf // those whose revocations count
 	answered    []roster.Machine
 	silent      []string
 	// former is the last edition that a machine has from a former key.
 	former wire.TokensStamp
+	// notice says what sign has changed in the folder's file, if anything.
+	notice string
 }
 
 // ask learns which editions there are.
-func (e *editions) ask(ctx context.Context) (err error) {
+func (e *editions) ask(ctx context.Context) error {
 	f := e.folder
-	if e.own, err = joining.ReadTokens(f.Dir); err != nil {
+	stored, err := joining.ReadShelf(f.Dir)
+	if err != nil {
 		return fmt.Errorf("%w\nDelete it, and run `keelstone token publish`", err)
 	}
-	e.newest = e.own
+	e.own, e.newest, e.others = stored.Newest(), stored.Newest(), slices.Clone(stored)
 	machines := gatewayMachines(f.Roster)
-	for i, stock := range e.supplyAll(ctx, machines, &wire.MachineSupply{Has: e.own.Stamp()}) {
-		if stock == nil {
+	shelves, stamps := make([]joining.Shelf, len(machines)), make([]*wire.TokensStamp, len(machines))
+	var calls sync.WaitGroup
+	for i, m := range machines {
+		calls.Go(func() { shelves[i], stamps[i] = e.shelfOf(ctx, m, stored.Signatures()) })
+	}
+	calls.Wait()
+	for i, has := range stamps {
+		if has == nil {
 			e.silent = append(e.silent, machines[i].Name)
-			continue
+		} else if e.answered = append(e.answered, machines[i]); has.Operator != f.OperatorKey && has.Serial > e.former.Serial {
+			e.former = *has
 		}
-		if e.answered = append(e.answered, machines[i]); stock.Has.Operator != f.OperatorKey && stock.Has.Serial > e.former.Serial {
-			e.former = stock.Has
+		for _, theirs := range shelves[i] {
+			if theirs.Operator == f.OperatorKey && theirs.Follows(e.newest) {
+				e.newest = theirs
+			}
 		}
-		if theirs := (*joining.Tokens)(stock.Tokens); theirs.Replaces(f, e.newest.Stamp()) {
-			e.newest = theirs
+	}
+	for i, shelf := range shelves {
+		for _, theirs := range shelf {
+			if theirs.Operator == f.OperatorKey && theirs.Serial >= e.newest.Since || slices.Contains(f.Trust.FormerKeys, theirs.Operator) && e.unheard(machines[i].Name) {
+				e.others = append(e.others, theirs)
+			}
 		}
 	}
 	return nil
+}
+
+// shelfOf returns a machine's editions, less those that the folder has, and names its newest. That is nil if the machine is silent.
+func (e *editions) shelfOf(ctx context.Context, m roster.Machine, has []proof.Signature) (shelf joining.Shelf, newest *wire.TokensStamp) {
+	for {
+		stock := e.supplyAll(ctx, []roster.Machine{m}, &wire.MachineSupply{Has: slices.Concat(has, shelf.Signatures())})[0]
+		if stock == nil {
+			return shelf, nil
+		}
+		if stock.Tokens == nil || len(shelf) == joining.MaxShelved {
+			return shelf, &stock.Has
+		}
+		theirs, err := joining.OpenTokens(e.folder, stock.Tokens)
+		if err != nil {
+			return shelf, &stock.Has
+		}
+		shelf = append(shelf, theirs)
+	}
+}
+
+// unheard reports whether a machine has yet to say what former keys have revoked. It may do so once, as a thief can go on signing.
+func (e *editions) unheard(machine string) bool {
+	return e.newest.Stamp().Operator != e.folder.OperatorKey || slices.Contains(e.newest.Unheard, machine)
 }
 
 // take makes the newest edition the folder's file, unless that has changes of its own. It reports whether another copy of the folder signed it.
@@ -76,13 +123,15 @@ func (e *editions) take() (theirs bool, err error) {
 		return false, fmt.Errorf("%s is out of date, and the newest tokens may be on %s: start those, or "+
 			"put the tokens that should hold in that file and run `keelstone token publish`", master, strings.Join(e.silent, ", "))
 	}
-	if file, err = e.newest.File(); err == nil {
-		err = config.WriteFile(master, file, 0o600)
-	}
-	if err != nil {
+	if err := config.WriteFile(master, e.newest.File, 0o600); err != nil {
 		return false, err
 	}
-	return e.newest != e.own, e.newest.Store(e.folder.Dir)
+	taken := joining.Shelf{e.newest}
+	if theirs = e.newest != e.own; theirs && e.own != nil {
+		taken = append(taken, e.own) // no machine may have its revocations
+	}
+	e.own = e.newest
+	return theirs, taken.Store(e.folder.Dir)
 }
 
 // checkAfterRotation keeps a folder that has never signed or taken an edition, as one from a backup, from replacing a former key's.
@@ -97,27 +146,80 @@ func (e *editions) checkAfterRotation() error {
 }
 
 // sign returns the edition that has the folder's file, or nil if there can be none yet. It follows ask.
-func (e *editions) sign() (*joining.Tokens, error) {
+func (e *editions) sign() (*joining.Edition, error) {
 	f := e.folder
 	file, err := sudo.ReadFile(f.Path(config.TokensFile))
-	switch last := e.newest.Stamp(); {
-	case errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	case err != nil:
-		return nil, err
-	case last.Operator == f.OperatorKey && last.Hash == sha256.Sum256(file):
-		return e.newest, e.newest.Store(f.Dir)
-	case e.answered == nil && len(gatewayMachines(f.Roster)) > 0:
-		return nil, nil
-	}
-	if _, err := access.ListTokens(f.Path(config.TokensFile)); err != nil { // no gateway would take it
+	} else if err != nil {
 		return nil, err
 	}
-	t, err := joining.SignTokens(f, e.key, e.newest.Stamp().Serial+1, file)
-	if err != nil {
+	known, unknown := e.revocations()
+	t, revoked, err := e.edition(file, unknown, known)
+	if errors.Is(err, joining.ErrTooLarge) { // no number of past revocations, or of a thief's, may hold up the next
+		t, revoked, err = e.edition(file, slices.DeleteFunc(unknown, access.Grant.IsDevice), nil)
+	}
+	if t == nil {
 		return nil, err
 	}
-	return t, t.Store(f.Dir)
+	if master := f.Path(config.TokensFile); revoked > 0 {
+		if err := config.WriteFile(f.Path(unrevokedFile), file, 0o600); err != nil {
+			return nil, err
+		}
+		if err := config.WriteFile(master, t.File, 0o600); err != nil {
+			return nil, err
+		}
+		e.notice = fmt.Sprintf("another copy of this folder had revoked %d tokens, keys or devices, which stay revoked. If that was a thief, "+
+			"copy %s over %s after `keelstone operator rotate`, and run `keelstone token publish`", revoked, f.Path(unrevokedFile), master)
+	}
+	return t, joining.Shelf{t}.Store(f.Dir)
+}
+
+// revocations returns the highest counts that it has heard of, and the grants that the folder did not know to be revoked.
+func (e *editions) revocations() (known joining.Counts, unknown []access.Grant) {
+	own, known := joining.Counts{}, joining.Counts{}
+	if e.own != nil {
+		own = e.own.Counts
+	}
+	known.Raise(own)
+	for _, theirs := range e.others {
+		if theirs.Operator == e.folder.OperatorKey {
+			known.Raise(theirs.Counts)
+			continue
+		}
+		for _, g := range theirs.Counts.RevokedSince(known) { // a thief's count could leave no room to restore it
+			known[g] |= 1
+		}
+	}
+	return known, known.RevokedSince(own)
+}
+
+// edition returns one that has a file less some grants, and says how many of those the file had. With no known counts, they begin again.
+func (e *editions) edition(file []byte, revoke []access.Grant, known joining.Counts) (t *joining.Edition, revoked int, err error) {
+	f, last := e.folder, e.newest
+	if file, revoked, err = access.Revoke(file, revoke); err != nil { // no gateway would take it
+		return nil, 0, fmt.Errorf("%s: %w", f.Path(config.TokensFile), err)
+	}
+	serial := last.Stamp().Serial + 1
+	h := joining.History{Unheard: slices.DeleteFunc(slices.Clone(e.silent), func(machine string) bool { return !e.unheard(machine) })}
+	if h.Counts, err = joining.CountsFor(file, known, e.own, last); err != nil {
+		return nil, 0, err
+	}
+	present := last.Stamp().Operator == f.OperatorKey
+	if known == nil {
+		h.Since = serial
+	} else if present {
+		h.Since = last.Since
+	}
+	unchanged := present && bytes.Equal(last.File, file)
+	switch unanswered := e.answered == nil && len(gatewayMachines(f.Roster)) > 0; {
+	case unchanged && (unanswered || last.History.Equal(h)):
+		return last, revoked, nil
+	case unanswered:
+		return nil, 0, nil
+	}
+	t, err = joining.SignTokens(f, e.key, serial, file, h)
+	return t, revoked, err
 }
 
 // send gives the machines the folder's file, and names those that did not take it.
@@ -129,7 +231,7 @@ func (e *editions) send(ctx context.Context) (missed []string, err error) {
 	for _, m := range gatewayMachines(e.folder.Roster) {
 		missed = append(missed, m.Name)
 	}
-	for i, stock := range e.supplyAll(ctx, e.answered, &wire.MachineSupply{Has: t.Stamp(), Tokens: (*wire.Tokens)(t)}) {
+	for i, stock := range e.supplyAll(ctx, e.answered, t.Supply()) {
 		if stock != nil && t != nil && stock.Has == t.Stamp() {
 			missed = without(missed, []string{e.answered[i].Name})
 		}
@@ -138,7 +240,7 @@ func (e *editions) send(ctx context.Context) (missed []string, err error) {
 }
 
 // tokensToSend returns the newest edition, or nil if there is none, and the machines that answer. It takes its turn with the commands that edit the tokens.
-func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, answered []roster.Machine, err error) {
+func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Edition, answered []roster.Machine, err error) {
 	e := &editions{Caller: o.Caller, key: o.Signer}
 	err = (&Tokens{Master: o.Path(config.TokensFile)}).alone(func() error {
 		if err := e.ask(ctx); err != nil || e.newest != e.own { // they may be a thief's, so only a command for tokens takes them
@@ -150,16 +252,18 @@ func (o *Operator) tokensToSend(ctx context.Context) (t *joining.Tokens, answere
 			return nil
 		}
 		if own := e.own.Stamp(); own.Operator == e.former.Operator && own.Serial <= e.former.Serial && own.Hash != e.former.Hash {
-			o.Say("someone else sent the gateways other tokens, and they get this folder's again: if that was you, check `keelstone token list` for any that you revoked")
+			o.Say("someone else sent the gateways other tokens, and they get this folder's again: if that was you, check `keelstone token list` for any that you added")
 		}
-		t, err = e.sign()
+		if t, err = e.sign(); e.notice != "" {
+			o.Say(e.notice)
+		}
 		return err
 	})
 	return t, e.answered, err
 }
 
 // viaMachines runs change on the operator's file, between taking the machines' tokens and sending them the result.
-// With overrule, the file counts even if they have had others since.
+// With overrule, the file counts even if they have had others since, less what those have revoked.
 func (t *Tokens) viaMachines(ctx context.Context, overrule bool, change func() error) error {
 	if t.operator == nil || len(gatewayMachines(t.operator.Roster)) == 0 {
 		return change()
@@ -184,6 +288,7 @@ func (t *Tokens) viaMachines(ctx context.Context, overrule bool, change func() e
 		return err
 	}
 	t.Missed, t.Unsent = e.send(ctx)
+	t.Notice = e.notice
 	for _, n := range t.operator.Roster.ServingGateways() {
 		if t.Unsent == nil && n.On != "" && !slices.Contains(t.Missed, n.On) {
 			t.Reached++

@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+)
+
+// copyOperator copies the operator's folder, and returns what puts that in its place.
+func (f *fleet) copyOperator() (putBack func()) {
+	home := filepath.Join(f.Folder(), "operator")
+	f.must(os.CopyFS(f.Path("copy"), os.DirFS(home)))
+	return func() {
+		f.must(os.RemoveAll(home))
+		f.must(os.Rename(f.Path("copy"), home))
+	}
+}
+
+// awaitTokens waits until both gateways take one token, and requires that they then refuse another.
+func (f *fleet) awaitTokens(t *testing.T, taken, refused string) {
+	t.Helper()
+	for gateway := range 2 {
+		f.Await("a gateway to take a token", func() bool { return f.honours(gateway, taken) })
+		if f.honours(gateway, refused) {
+			t.Fatalf("gateway %d takes a revoked token", gateway)
+		}
+	}
+}
+
+// The copy reaches only a machine that has missed the revocation, and its editions overtake that.
+func TestAnOldCopyOfTheOperatorsFolderBringsBackNoRevokedToken(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		first, putBack := f.deploy(), f.copyOperator()
+		f.halt(0)
+		f.operate(exitDone, "token", "revoke", "first")
+		for machine := 1; machine < 4; machine++ {
+			f.halt(machine)
+		}
+		f.run(0)
+		putBack()
+		f.Await("that machine to answer", func() bool {
+			return strings.Contains(f.Run("machine", "list", "--dir", f.Folder(), "--json").Stdout, `"answers":true`)
+		})
+		f.operate(exitDone, "token", "add", "second")
+		third := f.operate(exitDone, "token", "add", "third").text("token")
+		for machine := 1; machine < 4; machine++ {
+			f.run(machine)
+		}
+		f.awaitAll()
+		f.Await("the revocation to reach that machine", func() bool { return f.honours(0, third) && !f.honours(0, first) })
+		f.awaitTokens(t, third, first)
+
+		f.awaitTokens(t, f.operate(exitDone, "token", "add", "last").text("token"), first)
+		if listed := f.Run("token", "list", "--dir", f.Folder()).Stdout; strings.Contains(listed, "first") {
+			t.Errorf("the folder still has it:\n%s", listed)
+		}
+	})
+}
+
+func TestAnOldCopyThatPublishesBringsBackNoRevokedToken(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		first, putBack := f.deploy(), f.copyOperator()
+		f.operate(exitDone, "token", "revoke", "first")
+		putBack()
+		f.operate(exitDone, "token", "publish")
+		f.awaitTokens(t, f.operate(exitDone, "token", "add", "second").text("token"), first)
+	})
+}
+
+// To a rotation, an old copy looks like the true folder after a theft. So it must be possible to undo the revocation too.
+func TestAnOldCopyThatRotatesBringsBackNoRevokedTokenUnlessItIsAsked(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		first, home := f.deploy(), filepath.Join(f.Folder(), "operator")
+		second, putBack := f.operate(exitDone, "token", "add", "second").text("token"), f.copyOperator()
+		f.operate(exitDone, "token", "revoke", "first")
+		putBack()
+		rotation := f.Go("operator", "rotate", "--dir", f.Folder())
+		f.Await("the rotation", func() bool {
+			if trust, err := os.ReadFile(filepath.Join(home, config.TrustFile)); err == nil {
+				for machine := range 4 {
+					f.must(config.WriteFile(filepath.Join(f.home(machine), config.TrustFile), trust, 0o644))
+				}
+			}
+			return rotation.Done()
+		})
+		if out := rotation.Wait(); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, "stay revoked") {
+			t.Fatalf("%+v", out)
+		}
+		for _, gateway := range []string{"gateway-0", "gateway-1"} {
+			f.operate(exitDone, "gateway", "renew", "--node", gateway)
+		}
+		f.awaitTokens(t, f.operate(exitDone, "token", "add", "third").text("token"), first)
+
+		f.must(os.Rename(filepath.Join(home, "tokens.unrevoked.json"), filepath.Join(home, config.TokensFile)))
+		f.operate(exitDone, "token", "publish")
+		f.operate(exitDone, "token", "revoke", "second")
+		f.Await("the gateways to refuse the second", func() bool { return !f.honours(0, second) && !f.honours(1, second) })
+		f.awaitTokens(t, first, second)
+	})
+}
