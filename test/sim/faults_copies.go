@@ -18,7 +18,12 @@ import (
 type doubt struct {
 	lock  ballot.Rank
 	marks map[uint16]proof.Position
+
+	stuckFor time.Duration // on end since the storm: see resumeThreeSeats
 }
+
+// resumeAfter is time enough for a seat to rejoin by itself, if its peers let it.
+const resumeAfter = 3 * time.Second
 
 // Intact implements certifier.Standing.
 func (m *machine) Intact() bool { return m.doubt == nil }
@@ -46,8 +51,8 @@ func (m *machine) MarkDoubtful() bool {
 	return true
 }
 
-// resumeThreeSeats gives the operator's word to one seat in doubt, once it has heard every seat and waits only for
-// two others, which are in doubt too or lie that they are. Nothing else can end that wait.
+// resumeThreeSeats gives the operator's word to one seat in doubt, once it has long waited for two
+// or more others that are in doubt too or lie, and for no sound node. Nothing else can end that wait. Call it at each poll.
 func (r *run) resumeThreeSeats() {
 	if slices.ContainsFunc(r.machines, (*machine).Excused) {
 		return
@@ -61,8 +66,11 @@ func (r *run) resumeThreeSeats() {
 			continue
 		}
 		awaited := seat.Awaited()
-		denied := seat.Tally().Merged == proof.CommitteeSize && len(awaited) == 2 && !slices.ContainsFunc(awaited, isSound)
-		if ignored := r.plan.replayers.Len() == 2 && len(awaited) >= 2; denied || ignored { // two replayers may admit nobody
+		denied := seat.Tally().Merged == proof.CommitteeSize && len(awaited) == 2
+		ignored := r.plan.replayers.Len() == 2 && len(awaited) >= 2 // two replayers may admit nobody
+		if !denied && !ignored || slices.ContainsFunc(awaited, isSound) {
+			m.doubt.stuckFor = 0
+		} else if m.doubt.stuckFor += pollEvery; m.doubt.stuckFor > resumeAfter {
 			r.notef("%s is resumed", m)
 			m.word = awaited
 			return
