@@ -38,8 +38,8 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 				u.setFault(n.Name, "slice.far-cut")
 			}
 			// The seats may prove the spend of that round. Then it is the shard's next one that fails, in no round.
-			// That one is refused, or unknown if its time ends first.
-			var logged []int
+			// That one is refused, or unknown if its time ends first. The gateway may then still send it to the new replicas.
+			var logged, refused, unknown []int
 			proved := false
 			for n := 100; ; n++ {
 				if n > 120 {
@@ -49,8 +49,12 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 				spend := u.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(source), hash(1))
 				failed := spend.wait() != 0
 				here := n%8/4 == int(shard)
-				tooLate := failed && here && proved
-				if !tooLate && !strings.Contains(spend.Stdout.String(), "this request logged nothing") {
+				switch {
+				case strings.Contains(spend.Stdout.String(), "this request logged nothing"):
+					refused = append(refused, source)
+				case failed && here && proved:
+					unknown = append(unknown, source)
+				default:
 					logged = append(logged, source)
 				}
 				proved = proved || here
@@ -75,7 +79,17 @@ func TestAShardIsRecoveredFromTheFurthestCutThatItsLeaderCanSign(t *testing.T) {
 			for _, source := range logged {
 				u.want(u.spend(3, source, 2, ""), "payload", hash(1))
 			}
+			for _, source := range refused {
+				u.spend(0, source, 2, "")
+			}
+			for _, source := range unknown {
+				if rival := u.start("spend NET --key owner --source %s --payload %s", hash(source), hash(2)); rival.wait() != 0 {
+					u.want(u.spend(3, source, 2, ""), "payload", hash(1))
+				}
+			}
 			u.spendSome(200)
+			// Each state now has a leaf. Had a round taken the unknown spend, and the recovery lost it, the rounds would count two.
+			u.want(u.run(0, "status NET"), "leaves", 2*8+len(logged)+len(refused)+len(unknown))
 		})
 	}
 }
