@@ -13,7 +13,7 @@ const (
 func init() {
 	bugs = append(bugs,
 		plant("follower-takes-its-leaders-mark", logFolder+"/raft.go", `m.Commit = new(l.Marked().Index)`, `m.Commit = new(a.Mark)`).in(sim.RivalBranches),
-		plant("seat-notes-a-rival", fenceFolder+"/registry.go", ` || !overtaken && !r.follows(n)`, ``).in(sim.RivalBranches),
+		plant("seat-notes-a-rival", fenceFolder+"/registry.go", `!overtaken && !r.follows(n)`, `false`).in(sim.RivalBranches),
 		plant("proof-is-not-verified", fenceFolder+"/proof.go", `if valid {`, `if valid || true {`).in(sim.RivalBranches),
 		plant("longer-rival-keeps-its-rank", logFolder+"/elect.go", `l.giveWayToRival(c.candidacy)`, ``).by(logFolder, undoing),
 		plant("chain-leads-anywhere", chainFile, `if tips[count] != mark {`, `if false {`).by(logFolder, undoing),

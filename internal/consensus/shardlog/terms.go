@@ -94,11 +94,12 @@ func (l *Log) heedRumour() {
 		return
 	}
 	s.unwitnessed++
-	if s.unwitnessed >= rumourTicks && r.rumoured > l.Claim().Term {
+	long := s.unwitnessed >= rumourTicks
+	if long && r.rumoured > l.Claim().Term {
 		r.giveWay()
 		l.noteLaterTerm()
 		l.stepDown("marks are being refused for a later term")
-	} else if s.unwitnessed >= rumourTicks && s.marker.Stranded() {
+	} else if long && s.marker.Stranded() {
 		l.stepDown("the proof of its last mark needs a retired key")
 	}
 }
