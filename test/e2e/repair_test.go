@@ -80,5 +80,5 @@ func TestAMachineWithReplicasOfTwoShardsIsReplacedWithNoOperator(t *testing.T) {
 	}
 	round := n.client("status").number("round")
 	n.Await("three more rounds", func() bool { return n.client("status").number("round") > round+3 })
-	t.Logf("outcomes: %v", check().Outcomes) // a busy machine may refuse some: benchmarks/run judges that
+	t.Logf("outcomes: %v", check().Outcomes) // a busy machine may refuse some: see TestARepairOfTwoShardsRefusesNoSpend
 }

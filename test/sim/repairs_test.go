@@ -48,3 +48,30 @@ func TestManyRepairsOfOneShardLeaveTheNetworkAsGoodAsNew(t *testing.T) {
 	}
 	t.Logf("%d simulated seconds; the roster has %d bytes", result.Counts["seen/simulated-seconds"], size[1])
 }
+
+// The machine has the leader of one shard, and in turn each replica of the other. It comes back once both are replaced.
+func TestARepairOfTwoShardsRefusesNoSpend(t *testing.T) {
+	t.Parallel()
+	for index := range quick.AtMost(1, 3) {
+		seed := uint64(Repairs + 1 + index)
+		p := newPlan(seed)
+		p.shards, p.sendGap, p.maxRate, p.suspects, p.replayers, p.crowdAt = 2, 50*time.Millisecond, 0, 0, 0, 0
+		p.planRepairs(rolling, func(s *spares) {
+			s.once(func() bool { return s.unready() == "" && s.leader(0) != nil }, func() {
+				s.run.storm.sickened = true // so that outcomes are counted
+				s.destroy(s.leader(0))
+				s.destroy(s.replicas(1)[index])
+				s.once(func() bool { return s.promoted == 2 }, func() { s.every(time.Second, s.bringBack) })
+			})
+		})
+		p.replicas, p.sequencerReplicas, p.roundLength, p.stormTime = 3, 3, time.Second, 25*time.Second
+		result := play(seed, p, nil, false)
+		if result.Check != "" {
+			t.Fatalf("%s: %s", result.Check, result.Detail)
+		}
+		spends, unserved := result.Counts["seen/sick-spends"], result.Counts["seen/sick-spends-unserved"]
+		if promotions := result.Counts["seen/promotions"]; promotions != 2 || spends < 300 || unserved > 0 {
+			t.Errorf("with replica %d: %d promotions, and %d of %d spends were refused or ended unknown", index, promotions, unserved, spends)
+		}
+	}
+}
