@@ -147,6 +147,20 @@ func TestADrainGoesOnWithNoCommandAndKeepsThreeReplicas(t *testing.T) {
 	})
 }
 
+// If both moved the folder, the command would fail whenever the service came first.
+func TestAMoveLeavesASparesFolderToItsService(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--round 1s --spares 2")
+		u.run(0, "move --dir net --node aggregator-0-1 --host spare-0")
+		u.halt("spare-0", syscall.SIGTERM)
+		u.run(0, "move --dir net --node aggregator-0-1 --host spare-1")
+		if !config.Exists(u.path("net/spare-0/aggregator-0-1")) {
+			t.Fatal("the command has moved the folder")
+		}
+	})
+}
+
 func TestCommandsPutNodesOnMachinesThatHaveJoined(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		u := newUser(t)

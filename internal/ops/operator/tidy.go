@@ -73,6 +73,9 @@ func (h *Home) retireLeavers(ctx context.Context) error {
 	}
 	wanted := h.Wanted()
 	for _, dir := range nodeFolders(h.Root) {
+		if config.Exists(filepath.Join(filepath.Dir(dir), config.MachineFile)) { // that machine's service moves its own folders
+			continue
+		}
 		n, _ := roster.ParseName(filepath.Base(dir))
 		if n = ownerOf(dir, n); len(n.Key) != ed25519.PublicKeySize || lists(h.Roster, n) || lists(wanted, n) {
 			continue
