@@ -53,7 +53,7 @@ Followers store such an entry [unchecked](../checking-on-doubt.md), and take the
 
 A replica that lies is outside the fault model, and can hold up its shard in other ways. But one flipped bit in an honest leader's memory would do this too, and followers used to refuse such an entry at once. `status` names a replica whose slices were refused, as `replica_false`.
 
-`TestOpenTheOnlyShardIsRidOfALeaderThatLogsAForgery` shows it, and passes with two shards. Followers could check the entries that hold up a round once attempts have failed for lack of slices. That is not built.
+`TestOpenTheOnlyShardIsRidOfALeaderThatLogsAForgery` shows it, and passes with two shards. Followers could check the entries that hold up a round once attempts have failed for lack of slices. [Another fix](../bugs/forgery-stops-the-only-shard.md) was built.
 
 ## What else was seen
 

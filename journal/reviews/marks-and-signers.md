@@ -21,7 +21,7 @@ Only in part.
 
 - **A false *accepted*** comes through every gateway, so a client cannot escape it by choosing its own. But an honest gateway ends that spend as *expired* or *unknown*, and a liar can have a true acceptance expire too, by holding up its shard. So checking the word would gain nothing, as the entry says. The entry also said that such a leader loses nothing that it had accepted. That is true of entries, and not of spends.
 - **A restart** after a longer rival leaves the shard to `recover`, which gives up accepted spends. That takes no second liar.
-- **A retired key is a second liar.** Followers take a former key's grant, since a term can outlast its certifiers. Beside two seats that noted a rival, one such key makes the third (`TestOpenALiarWithARetiredKeyReplacesNoMarkedEntry`). To close that, every shard would have to elect again whenever a seat changes hands, just when the committee is a seat short. By reasoning, five retired keys can also sign a proof of a mark.
+- **A retired key is a second liar.** Followers take a former key's grant, since a term can outlast its certifiers. Beside two seats that noted a rival, one such key makes the third (`TestOpenALiarWithARetiredKeyReplacesNoMarkedEntry`). To close that, every shard would have to elect again whenever a seat changes hands, just when the committee is a seat short. By reasoning, five retired keys can also sign a proof of a mark. Both were [closed later](../retired-keys-and-marks.md).
 
 ## The eased check
 

@@ -39,7 +39,7 @@ The design said that a backup has no tokens. That was so only of a gateway's. Th
 - A restored folder that rotated signed its old file under the new key, which replaces any edition. Now `restore` drops the file, and a folder that has never signed or taken an edition replaces none of a former key.
 - A restored folder that reached only a machine which had missed a revocation took that edition, and its own later ones overtook the revocation. It now takes one only if every gateway's machine answers.
 
-**What stays.** An old *copy* of the folder, with an edition of its own, is to a rotation just what the true folder is after a theft. We considered signing only the tokens that both editions have. But a thief who revoked them all would then outlast the rotation. So it signs its own, and says that it has replaced another's. Such a copy can also overtake an edition that only silent machines have. Editions that named their ancestors would close that.
+**What stays.** An old *copy* of the folder, with an edition of its own, is to a rotation just what the true folder is after a theft. We considered signing only the tokens that both editions have. But a thief who revoked them all would then outlast the rotation. So it signs its own, and says that it has replaced another's. Such a copy can also overtake an edition that only silent machines have. Editions that named their ancestors would close that. [Counts of revocations](../revocations-add-up.md) later did.
 
 The operator's transport read the folder's roster while a command stored the next. It now reads an atomic copy.
 

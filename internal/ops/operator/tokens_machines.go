@@ -213,7 +213,7 @@ func (e *editions) edition(file []byte, revoke []access.Grant, known joining.Cou
 	}
 	unchanged := present && bytes.Equal(last.File, file)
 	switch unanswered := e.answered == nil && len(gatewayMachines(f.Roster)) > 0; {
-	case unchanged && (unanswered || last.History.Equal(h)):
+	case unchanged && (unanswered || last.Equal(h)):
 		return last, revoked, nil
 	case unanswered:
 		return nil, 0, nil

@@ -1,0 +1,22 @@
+# Earlier bugs' scripts, and two eased tests
+
+The scripts that once showed a bug were run again on dca3d364, after the chain of rosters, learners and joined machines had landed.
+
+RESULTS
+
+## Scripts that a design overrules
+
+| Script | It wants | Now | Covered by |
+|---|---|---|---|
+| `wiped-seat-and-one-dead-replica-stop-every-shard` | Rounds beside two dead seats and a wiped one | They [pause](../forgotten-answers.md), and the seat names the two that it waits for | `TestEveryMixOfSeatsWaitsOrKeepsTheLock` |
+| `replaced-nodes-never-stop-after-a-rotation` | A replaced replica's process to exit | It stopped its work within 3 s. It stays, in case a thief took its name | `TestReplacedNodesStopThoughTheyHaveMissedARotation` |
+| `rotate-shuts-out-only-copies-beside-an-old-leader` | `move` to retire a leader whose successor never ran | The leader stays until its learner has caught up, so the script cannot set its trap | `TestARotationKeepsSilentStrangersBesideALeaderThatHasGoneBack` |
+| `recover-forks-on-three-old-locks` | A spend to be certified behind its cut | It [did not run](the-last-check.md) on the seventh release either | `TestARecoveryWithNoHolderLeftNeedsFiveIntactSeats` |
+
+## The test of a false cut
+
+It had required every spend that was not refused to be bound after the recovery, and was eased to pass over one that came after the false round. The first rule was wrong: that spend is in no round, and *unknown* promises nothing. But the eased test only assumed that. It now counts the leaves at the end, which would be one too many if a round had taken that spend and the recovery had lost it. It also requires that a refused spend's state is free.
+
+## The simulated operator's `resume`
+
+Beside two replayers, it resumed any seat in doubt that waited for two nodes or more, whichever they were, and at once. That would have hidden a seat that cannot rejoin beside sound peers. It now waits 3 s, and resumes no seat that waits for a sound node.
