@@ -50,6 +50,7 @@ var regressions = map[uint64]string{
 	2030299: "a read that began before a split found its range dropped",
 
 	LastingCuts + 68:   "a leader that had gone deaf held up the election after it",
+	124007000031:       "a leader whose log went on from a rival branch at a certified cut could give no trace",
 	Sick + 2:           "a follower with a slow disk took its own lag for a sick leader's, and took over",
 	Sick + 798:         "a sequencer that sickened while both followers rested kept the lead",
 	Restarts + 1129:    "a restarted shard came back without the range that it had just given away",

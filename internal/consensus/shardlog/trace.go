@@ -62,6 +62,9 @@ func (l *Log) onTraceRequest(peer int, request *TraceRequest) {
 			if len(entries) == 0 { // it is being mended, and the follower asks again
 				return
 			}
+			if after == trace.After { // at a certified cut, a log may go on from a liar's other branch
+				trace.Previous = entries[0].Previous
+			}
 			for _, e := range entries {
 				trace.Data, after = appendStep(trace.Data, e.Term, sha256.Sum256(e.Data)), e.Index
 			}
