@@ -2,7 +2,7 @@
 
 The scripts that once showed a bug were run again on dca3d364, after the chain of rosters, learners and joined machines had landed.
 
-RESULTS
+Of the 75 that concern the ledger, stopped networks, money, answers, hangs and the last release's open bugs, 70 were right. A design overrules the other five. None showed a regression.
 
 ## Scripts that a design overrules
 
@@ -11,6 +11,7 @@ RESULTS
 | `wiped-seat-and-one-dead-replica-stop-every-shard` | Rounds beside two dead seats and a wiped one | They [pause](../forgotten-answers.md), and the seat names the two that it waits for | `TestEveryMixOfSeatsWaitsOrKeepsTheLock` |
 | `replaced-nodes-never-stop-after-a-rotation` | A replaced replica's process to exit | It stopped its work within 3 s. It stays, in case a thief took its name | `TestReplacedNodesStopThoughTheyHaveMissedARotation` |
 | `rotate-shuts-out-only-copies-beside-an-old-leader` | `move` to retire a leader whose successor never ran | The leader stays until its learner has caught up, so the script cannot set its trap | `TestARotationKeepsSilentStrangersBesideALeaderThatHasGoneBack` |
+| `hung-record-blocks-a-go-spend` | A spend to be certified beside a saved round that cannot be read | It [ends *unknown*](../waiting-for-the-saved-round.md) in time, with nothing sent | That entry's tests |
 | `recover-forks-on-three-old-locks` | A spend to be certified behind its cut | It [did not run](the-last-check.md) on the seventh release either | `TestARecoveryWithNoHolderLeftNeedsFiveIntactSeats` |
 
 ## The test of a false cut
