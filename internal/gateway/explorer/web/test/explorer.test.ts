@@ -11,6 +11,7 @@ import { after, afterEach, test } from "node:test";
 import { Client, encodeBundle, hashOf, OwnerKey, toProofFile } from "@keelstone/sdk";
 import { build } from "esbuild";
 import { chromium, type Route } from "playwright-core";
+import * as pb from "../../../../../sdk/ts/src/generated/keelstone/v1/keelstone_pb.js";
 import { Chain } from "../../../../../sdk/ts/test/chain.js";
 import { FakeGateway } from "../../../../../sdk/ts/test/gateways.js";
 import { LocalNetwork, run, until } from "../../../../../sdk/ts/test/network.js";
@@ -473,7 +474,7 @@ test("a file whose signers have retired needs a refresh, and shows no answer", a
   await other.close();
 });
 
-test("it says when an answer is not confirmed, and when the network contradicts itself", async () => {
+test("it says when an answer is not confirmed or is refused, and when the network contradicts itself", async () => {
   const [other, gateway] = [await browser.newPage(), new FakeGateway(new Chain().idleUntil(5))];
   gateway.onLookup = async (id) => gateway.lookUp(id); // as a mirror does, with no confirmation
   await other.route("**/network.json", (route) => route.fulfill({ body: read("network") }));
@@ -485,6 +486,14 @@ test("it says when an answer is not confirmed, and when the network contradicts 
   });
   await other.goto(`${origin}#${hashOf("nobody's")}`);
   await other.locator("#verdict", { hasText: /Unspent as of round 5.*did not confirm/ }).waitFor();
+  for (const [refusal, hasText] of [
+    [pb.Refusal.UNAUTHORIZED, /needs an access token.*keelstone lookup/],
+    [pb.Refusal.NO_QUORUM, "This state has no proof while"],
+  ] as const) {
+    gateway.onLookup = async () => ({ outcome: pb.Outcome.REFUSED, failure: { refusal } });
+    await other.goto(`${origin}#${hashOf(`refused ${refusal}`)}`);
+    await other.locator("#verdict", { hasText }).waitFor();
+  }
   gateway.chain = gateway.chain.backTo(3).stopFor(60_000).idleUntil(5);
   await other.locator("main > .bad", { hasText: /contradicted itself.*round 5/ }).waitFor();
   assert.equal(await other.locator("#condition").innerText(), "Contradiction");
@@ -539,6 +548,7 @@ test("it shows paused rounds, and their return", async () => {
   const down = ["certifier-1", "certifier-2", "certifier-5"];
   for (const node of down) await local.signal(node, "SIGKILL");
   await shows(".banner", "hears from 4 of 7");
+  await shows("#nodes h3", /Certifiers 4 of 7 (up|ready)/);
   assert.deepEqual(await page.locator("#nodes .bad b").allTextContents(), down);
   await paste(result.stateId);
   await shows("#verdict", `Spent in round ${result.round}`);
