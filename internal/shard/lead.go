@@ -107,6 +107,7 @@ func (r *Replica) condition(now time.Duration) lead.Condition {
 
 func (r *Replica) pulseAsLeader(now time.Duration) {
 	work := lead.Work{Unfit: !r.log.Fit(), Unready: r.term == nil || r.ledger.Lagging()}
+	work.Surge, work.Excuse = r.gauges.Raised(), r.gauges.Excuse(now) // these hold before its term has begun
 	if r.term != nil {
 		verdict := r.term.admitter.Review()
 		late := r.term.late(verdict.Bottleneck)
@@ -115,7 +116,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		work.OthersLate = r.term.othersLate
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
-		work.Excuse, work.FallsShort = r.gauges.Excuse(now), r.term.flow.FallsShort(now)
+		work.FallsShort = r.term.flow.FallsShort(now)
 		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {

@@ -182,6 +182,7 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	v := c.judge(load, now)
 	c.bucket.fill(v, now)
 	c.reviewDemand(now)
+	c.reviewSurge(v.Bottleneck, now)
 	pressed := v.Bottleneck != NoBottleneck || c.gauges.Flooded(now) || c.CatchingUp(now) || c.demand.overFor(now) > 0
 	c.atEase = !pressed && c.schedule.lastStep() < c.allowed()
 	return v

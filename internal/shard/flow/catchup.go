@@ -30,14 +30,9 @@ type catchUp struct {
 	ended  time.Duration
 }
 
-// surge begins with a flood, and lasts while the leader or the gateways go on refusing spends.
-type surge struct{ from, until time.Duration }
-
-func (s surge) lasts(now time.Duration) bool { return now < s.until }
-
 // NoteOutage takes how long an outage has lasted so far. No more than half of a spend's ten
 // rounds is excused, or five seconds: rounds then count as paused, and the backlog stops growing.
-// What begins in a surge is no outage. A surge makes rounds late, and would excuse its own queue for ever.
+// What begins in a surge is no outage: see surge.go.
 func (g *Gauges) NoteOutage(lasted, round, now time.Duration) {
 	if g.surge.lasts(now) && g.surge.from < now-lasted {
 		return

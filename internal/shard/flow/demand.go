@@ -73,7 +73,7 @@ func (d *demand) overFor(now time.Duration) time.Duration {
 func (c *Controller) NoteFullGateway(now time.Duration) {
 	c.demand.hiddenUntil = now + floodMemory
 	if c.gauges.surge.lasts(now) { // one gateway's word begins none
-		c.gauges.surge.until = c.demand.hiddenUntil
+		c.gauges.noteRefusal(now)
 	}
 }
 
@@ -87,8 +87,7 @@ func (c *Controller) Saturated(now time.Duration) bool {
 	}
 	flooded := c.gauges.Flooded(now) || now < c.demand.hiddenUntil
 	short := flooded || c.bucket.verdict.Bottleneck != NoBottleneck
-	raised := c.gauges.throughput > raisedLoad*c.gauges.lasting // a leader that just keeps up with that is slower than an idle follower
-	return raised || short && c.demand.overFor(now) >= surgeAfter || flooded && 2*c.window.attested.at(now) >= c.usual(now)
+	return c.gauges.Raised() || short && c.demand.overFor(now) >= surgeAfter || flooded && 2*c.window.attested.at(now) >= c.usual(now)
 }
 
 // GetsLittleThrough reports whether recent rounds held a light load, whatever was offered.

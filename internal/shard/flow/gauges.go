@@ -92,23 +92,26 @@ func (g *Gauges) NoteRound(weight int, roundLength, now time.Duration) {
 	}
 	g.latest = float64(sum) / took.Seconds()
 	g.throughput = max(g.latest, g.throughput)
-	if g.busyRounds++; g.throughput < lightLoad {
-		g.busyRounds = 0
-	}
-	g.lasting += (g.throughput - g.lasting) * part / lastingRounds
-	if g.busyRounds <= len(g.applied) { // a load that has just begun has nothing to be compared with
-		g.lasting = g.throughput
+	switch {
+	case g.surge.lasts(now) && g.throughput > g.lasting: // a long surge does not become the usual load
+	case g.throughput < lightLoad:
+		g.busyRounds, g.lasting = 0, g.throughput
+	case g.busyRounds < len(g.applied): // a load that has just begun has nothing to be compared with
+		g.busyRounds, g.lasting = g.busyRounds+1, g.throughput
+	default:
+		g.lasting += (g.throughput - g.lasting) * part / lastingRounds
 	}
 	copy(g.applied[1:], g.applied)
 	g.applied[0] = appliedRound{weight, now}
 }
 
+// Raised reports whether rounds hold far more than usual. A leader that just keeps up with that is slower than an idle follower.
+func (g *Gauges) Raised() bool { return g.throughput > raisedLoad*g.lasting }
+
 // NoteFlood takes the word of the shard's leader, or its own, that it is refusing spends.
 func (g *Gauges) NoteFlood(now time.Duration) {
-	if !g.surge.lasts(now) {
-		g.surge.from = now
-	}
-	g.floodedAt, g.surge.until = now, now+floodMemory
+	g.floodedAt = now
+	g.noteRefusal(now)
 }
 
 // Flooded reports whether the shard's leader has just refused spends.
