@@ -64,7 +64,9 @@ func TestRepeatedCallsDoNotExcuseEachOtherWhenRefusalsAreSlow(t *testing.T) {
 	for delay := 500 * time.Millisecond; delay < impatientTimeout/2; delay += time.Second {
 		var p impatience
 		p.play(
-			func(int) Ask { return Ask{ID: proof.Hash{1}, Payload: proof.Hash{2}, Carrier: HTTPS, Timeout: impatientTimeout} },
+			func(int) Ask {
+				return Ask{ID: proof.Hash{1}, Payload: proof.Hash{2}, Carrier: HTTPS, Timeout: impatientTimeout}
+			},
 			func(*impatientCall) (Event, time.Duration) { return busyEvent, delay },
 		)
 		if i := slices.IndexFunc(p.calls[1:], func(c *impatientCall) bool { return c.sent }); i >= 0 || !p.calls[0].sent {

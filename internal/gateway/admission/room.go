@@ -20,7 +20,8 @@ type line struct {
 	called, others   average // requests that were admitted, with a turn and with none
 	idle             int     // signs since a phone came for its turn
 	ceiling          float64
-	calm, pressedFor int // signs since that was cut, and for which it has given way
+	peak             float64 // of called, lately. Giving way lowers called itself, so cuts that followed it would feed on each other
+	calm, pressedFor int     // signs since that was cut, and for which it has given way
 }
 
 const (
@@ -34,6 +35,10 @@ const (
 	lineShare = 0.25
 	// Giving way leaves lineCut of its pace. That rises by lineRise in the next round, by twice that in the one after, and so on.
 	lineCut, lineRise = 0.85, 0.01
+	// It rises only while lineUsed of it is used.
+	lineUsed = 0.75
+	// The peak of its pace fades over peakSigns.
+	peakSigns = 20 * samples
 	// Giving way for fewer than stallSigns cuts nothing.
 	stallSigns = samples / 4
 )
@@ -42,14 +47,18 @@ const (
 func (l *line) observe(capacity, lately, free float64, pressed bool, interval time.Duration) {
 	l.called.observe(interval, samples)
 	l.others.observe(interval, samples)
+	l.peak = max(l.peak*(1-1.0/peakSigns), l.called.rate)
 	l.idle, l.calm = l.idle+1, l.calm+1
-	l.ceiling *= 1 + lineRise*float64(l.calm)/samples/samples
+	// A calm at a lower pace shows nothing of this one. Those who were called by HTTPS count among the others.
+	if l.called.rate+l.others.rate > lineUsed*l.ceiling {
+		l.ceiling *= 1 + lineRise*float64(l.calm)/samples/samples
+	}
 	least := lineShare * min(capacity, lately)
 	switch {
 	case l.idle >= aftermathSigns:
 		l.ceiling = math.Inf(1)
 	case l.pressedFor == stallSigns && l.calm > samples: // those who were called a second ago are still coming
-		l.ceiling, l.calm = max(lineCut*min(l.ceiling, l.called.rate), least), 0
+		l.ceiling, l.calm = max(lineCut*min(l.ceiling, l.peak), least), 0
 	}
 	spare := min(min(capacity, lineGrowth*lately)-l.others.rate, free/lineFill.Seconds(), l.ceiling)
 	if l.pressedFor++; pressed {

@@ -248,3 +248,23 @@ func TestAHelloDrawsBusyIfTheGatewayIsFullOrShunsItsSender(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogTurnsPhonesAwayOnlyIfFewerKnockThanGreet(t *testing.T) {
+	from := udp.Path{Remote: netip.MustParseAddrPort("192.0.2.1:9")}
+	for knocks, want := range map[int]fate{1: busy, 3: challenged} { // the rig's Key is too large to send without a cookie
+		r, hello := newRig(), datagram.NewHello(datagram.ID{})
+		request, _ := r.seal(r.keys.ring.Load().keys[0])
+		datagram.SetCookie(request, r.out.cookies.issue(from.Remote, datagram.ID{}, time.Now()))
+		knock := datagram.NewKnock(datagram.ID{}, datagram.Ticket{}, time.Minute)
+		r.take(nil, true)
+		for range linesJudged {
+			r.sealed = nil
+			for _, b := range append(slices.Repeat([][]byte{knock}, knocks), hello, hello, request, request) {
+				r.sort(udp.Datagram{Path: from, Data: b})
+			}
+		}
+		if got := r.sort(udp.Datagram{Path: from, Data: hello}); got != want {
+			t.Errorf("with %d knocks to two Hellos, a Hello's fate is %d", knocks, got)
+		}
+	}
+}

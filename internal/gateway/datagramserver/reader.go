@@ -96,6 +96,7 @@ type reader struct {
 
 	mostlyJunk bool // little of the last batch was from phones
 	// fromLine is the share of about the last linesJudged datagrams that were knocks, or showed a ticket.
+	// A Request with a cookie is left out, as it follows a datagram of either kind.
 	fromLine float64
 }
 
@@ -132,7 +133,6 @@ func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 	r.backlogged, r.expect = backlogged, r.outbox.expectedAfterKey(r.now)
 	r.behind = backlogged || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
 	for _, d := range batch {
-		r.fromLine -= r.fromLine / linesJudged
 		r.counts[r.sort(d)]++
 	}
 	spare := r.spare()
@@ -148,16 +148,17 @@ func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 func (r *reader) sort(d udp.Datagram) fate {
 	m, ok := datagram.Parse(d.Data)
 	if !ok || m.Kind != datagram.Hello && m.Kind != datagram.Request && m.Kind != datagram.Knock {
+		r.noteOrigin(false)
 		return malformed
 	}
 	a := arrival{Message: m, path: d.Path, size: len(d.Data)}
 	if m.Kind == datagram.Knock {
-		r.fromLine += 1.0 / linesJudged
+		r.noteOrigin(true)
 		return r.answerKnock(a)
 	}
 	a.trip, a.proven = r.out.cookies.age(d.Remote, m, r.now)
-	if a.called = r.isCalled(a); a.called {
-		r.fromLine += 1.0 / linesJudged
+	if a.called = r.isCalled(a); !a.proven || m.Kind == datagram.Hello {
+		r.noteOrigin(a.called)
 	}
 	if m.Kind == datagram.Hello {
 		return r.greet(a)
@@ -176,6 +177,12 @@ func (r *reader) sort(d udp.Datagram) fate {
 	}
 	r.sealed = append(r.sealed, a)
 	return unopened
+}
+
+func (r *reader) noteOrigin(line bool) {
+	if r.fromLine -= r.fromLine / linesJudged; line {
+		r.fromLine += 1.0 / linesJudged
+	}
 }
 
 func (r *reader) repeat(x *Exchange, a arrival) fate {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,7 +30,9 @@ type sale struct {
 	ids    uint64
 
 	loss     float64
-	stated   float64 // what the gateway takes its capacity to be at first, in capacities
+	stated   float64                      // what the gateway takes its capacity to be at first, in capacities
+	rush     time.Duration                // for which phones come
+	limit    func(second float64) float64 // on the pace, in capacities
 	stalled  bool
 	down     bool
 	usual    float64
@@ -37,7 +40,7 @@ type sale struct {
 
 	phones       []*phone
 	served       []*phone
-	knocks       int
+	knocks       map[time.Duration]int // in each second
 	mostInFlight int
 }
 
@@ -53,6 +56,7 @@ var epoch = time.Unix(1_800_000_000, 0)
 
 func newSale(stated float64) *sale {
 	s := &sale{random: rand.New(rand.NewPCG(1, 2)), later: map[time.Duration][]func(){}, stated: stated, loss: 0.01}
+	s.rush, s.limit, s.knocks = time.Minute, func(float64) float64 { return math.Inf(1) }, map[time.Duration]int{}
 	s.restart()
 	return s
 }
@@ -64,17 +68,19 @@ func (s *sale) restart() {
 	}
 }
 
-func (s *sale) pace() float64 { return max(3.7*capacity-float64(len(s.inFlight)), 0) / 1.5 }
+func (s *sale) pace() float64 {
+	return min(max(3.7*capacity-float64(len(s.inFlight)), 0)/1.5, s.limit(s.now.Seconds())*capacity)
+}
 
 func (s *sale) after(d time.Duration, do func()) {
 	at := (s.now + d + step).Truncate(step)
 	s.later[at] = append(s.later[at], do)
 }
 
-// arrive has phones come for a minute, at a multiple of the capacity.
+// arrive has phones come for the rush, at a multiple of the capacity.
 func (s *sale) arrive(times float64, knocks int) {
-	for range int(times * capacity * 60) {
-		s.after(time.Duration(s.random.Int64N(int64(time.Minute))), func() {
+	for range int(times * capacity * s.rush.Seconds()) {
+		s.after(time.Duration(s.random.Int64N(int64(s.rush))), func() {
 			p := &phone{came: s.now, knocksLeft: knocks}
 			if knocks < 0 {
 				s.phones = append(s.phones, p)
@@ -89,7 +95,7 @@ func (s *sale) knock(p *phone) {
 		return
 	}
 	if p.knocksLeft < 0 {
-		s.knocks++
+		s.knocks[s.now.Truncate(time.Second)]++
 	} else {
 		p.knocksLeft--
 	}
@@ -148,11 +154,12 @@ type outcome struct {
 	used             float64       // the share of the capacity, until 99% were served
 	outOfOrder, told time.Duration // 99th percentiles; told is the error of the first wait that a phone heard
 	knocks, inFlight float64       // for each phone; and the most, in seconds of the capacity
+	storm            float64       // the most knocks in a second once the rush is over, in capacities
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%d unserved; %.0f%% used; out of order by %v; told wrong by %v; %.2f knocks; %.1f s in flight",
-		o.unserved, 100*o.used, o.outOfOrder, o.told.Round(step), o.knocks, o.inFlight)
+	return fmt.Sprintf("%d unserved; %.0f%% used; out of order by %v; told wrong by %v; %.2f knocks, and at most %.1f C; %.1f s in flight",
+		o.unserved, 100*o.used, o.outOfOrder, o.told.Round(step), o.knocks, o.storm, o.inFlight)
 }
 
 func (s *sale) outcome() outcome {
@@ -162,10 +169,15 @@ func (s *sale) outcome() outcome {
 		displaced, misled = append(displaced, (p.served-s.served[i].served).Abs()), append(misled, (p.sent-p.came-p.firstTold).Abs())
 	}
 	p99 := func(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)*99/100] }
-	count := float64(len(s.served))
+	count, knocks, storm := float64(len(s.served)), 0, 0
+	for second, n := range s.knocks {
+		if knocks += n; second >= s.rush {
+			storm = max(storm, n)
+		}
+	}
 	return outcome{
 		len(s.phones) - len(s.served), 0.99 * count / capacity / s.served[len(s.served)*99/100].served.Seconds(),
-		p99(displaced), p99(misled), float64(s.knocks) / count, float64(s.mostInFlight) / capacity,
+		p99(displaced), p99(misled), float64(knocks) / count, float64(s.mostInFlight) / capacity, float64(storm) / capacity,
 	}
 }
 
@@ -206,6 +218,41 @@ func TestACrowdIsServedInOrderAtTheCapacity(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALineWhosePaceChangesLeavesNoGapAndNoStormOfKnocks(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		rush  time.Duration
+		limit func(second float64) float64
+		worst outcome
+	}{
+		{"it starts low", time.Minute, coldStart, outcome{used: 0.95, outOfOrder: 10 * time.Second, storm: 8}},
+		{"the rush is short too", 12 * time.Second, coldStart, outcome{used: 0.8, outOfOrder: time.Minute, storm: 11}},
+		{"it falls to a fifth for a while", time.Minute, slowSpell, outcome{used: 0.84, outOfOrder: time.Hour, storm: 10}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			s := newSale(min(c.limit(0), 1))
+			s.rush, s.limit = c.rush, c.limit
+			s.arrive(3.3, -1)
+			got := s.outcome()
+			t.Log(got)
+			if got.unserved > 0 || got.used < c.worst.used || got.outOfOrder > c.worst.outOfOrder || got.storm > c.worst.storm {
+				t.Errorf("want at worst %v", c.worst)
+			}
+		})
+	}
+}
+
+// coldStart has the pace grow from an eighth of the capacity, as at a gateway that has been idle.
+func coldStart(second float64) float64 { return math.Pow(1.3, max(second-2, 0)) / 8 }
+
+func slowSpell(second float64) float64 {
+	if second >= 70 && second < 100 {
+		return 0.2
+	}
+	return math.Inf(1)
 }
 
 func restartAt(at time.Duration) func(*sale) {

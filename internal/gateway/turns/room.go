@@ -32,6 +32,10 @@ const (
 	// In case the line has become quicker, a holder comes back with one part in earlyBy of its wait
 	// still to go. It stays away for at most longestAway, or a quarter of a wait that is far longer.
 	earlyBy, longestAway = 8, time.Minute
+	// A young line's pace may yet grow tenfold, so its holders stay away for only firstAway more than its age.
+	firstAway = 2 * time.Second
+	// Phones that are due and find no room come back at returnRoom times the pace, if that takes under longestPutOff.
+	returnRoom, longestPutOff = 2, 10 * time.Second
 	// leastAttendance bounds how far the gateway overbooks.
 	leastAttendance = 1.0 / 32
 	// A turn may be called, or shown, maxUses times in all, as packets are lost. It brings in maxSpends, as one may be refused.
@@ -60,6 +64,8 @@ type Room struct {
 	at       time.Time // when the pace was last read
 	judgedAt time.Time
 	usual    float64
+	// lastReturn is when the latest phone that was put off comes back.
+	lastReturn time.Time
 	// credit is how many phones may come in now. It is negative while some have been told to come in shortly.
 	credit float64
 	// entries is how many spends may now go ahead of others. Calls are overbooked, so they alone do not bound that.
@@ -92,6 +98,10 @@ func (r *Room) advance(now time.Time) {
 	seconds := passed.Seconds()
 	// The head rests while those before it still lack room: more have come than were expected to.
 	moved := max(pace*seconds-max(-r.credit-0.75*r.inTime(lookAhead), 0), 0) / r.shareOfNumbers()
+	// Nobody is at hand. To hurry past those who were told to come later would bring them all due at once.
+	if r.credit >= r.inTime(spareAfter) {
+		moved = min(moved, r.usual*seconds/r.shareOfNumbers())
+	}
 	r.credit = min(r.credit+pace*seconds, 2*r.inTime(spareAfter))
 	r.entries = min(r.entries+entryRoom*pace*seconds, r.inTime(entryBurst))
 	r.line.move(moved, passed)
@@ -165,7 +175,7 @@ func (r *Room) answer(now time.Time, knock datagram.Message, showsTicket bool) d
 		r.noteKept(t)
 	}
 	likely, least := r.timeFor(ahead)
-	s := r.summon(likely, least)
+	s := r.summon(likely, least, knock.Patience())
 	if s.Call == datagram.ComeBack && least > min(knock.Patience(), longestWait) || s.Wait > knock.Patience() {
 		return datagram.Summons{Call: datagram.GiveUp, Expected: s.Expected}
 	}
@@ -197,17 +207,32 @@ func (r *Room) callIn(t ticket, showsTicket bool) {
 }
 
 // summon decides what to tell a phone, given how long it is until its number is called.
-func (r *Room) summon(likely, least time.Duration) datagram.Summons {
+func (r *Room) summon(likely, least, patience time.Duration) datagram.Summons {
 	switch due := likely <= lookAhead; {
 	case due && r.credit > -r.inTime(lookAhead), r.credit >= r.inTime(spareAfter):
 		wait := durationOf(-r.credit / r.usual)
 		return datagram.Summons{Call: datagram.ComeIn, Wait: wait, Expected: wait}
 	case due:
-		return datagram.Summons{Call: datagram.ComeBack, Wait: lookAhead, Expected: lookAhead}
+		wait := max(min(r.putOff(), patience/2), lookAhead)
+		return datagram.Summons{Call: datagram.ComeBack, Wait: wait, Expected: wait}
 	}
 	// Nothing can fetch a holder early, so it is told to come by the best that the line may do.
 	wait := min(least-max(least/earlyBy, lookAhead/2), max(longestAway, least/4))
+	if r.line.age < youngFor {
+		wait = min(wait, r.line.age+firstAway)
+	}
 	return datagram.Summons{Call: datagram.ComeBack, Wait: max(wait, lookAhead/2), Expected: likely}
+}
+
+// putOff returns the wait of a phone that is due, and finds no room. If a crowd
+// of those came back each second, its knocks would take the gateway's time, and so its room.
+func (r *Room) putOff() time.Duration {
+	next := max(r.lastReturn.Sub(r.at), 0) + durationOf(r.shareOfCalls()/(returnRoom*r.usual))
+	if next > longestPutOff {
+		next = 0
+	}
+	r.lastReturn = r.at.Add(next)
+	return next
 }
 
 func (r *Room) isUsable(t ticket) bool {
