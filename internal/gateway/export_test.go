@@ -56,7 +56,7 @@ func (goneSink) Deliver(uint64, dispatch.Reply, clock.Instant, time.Duration) {}
 func (goneSink) Withhold(proof.Hash, []byte, clock.Instant) *pb.Failure       { return nil }
 
 // Congest keeps an answer waiting for a core until the gateway shuts down.
-func (g *Gateway) Congest() { g.scheduler.WakeInTurn(congestion{g}, clock.Now()) }
+func (g *Gateway) Congest() { g.scheduler.WakeInTurn(congestion{g}, clock.Now(), clock.Now()) }
 
 type congestion struct{ *Gateway }
 
@@ -64,7 +64,7 @@ func (c congestion) Wake() {
 	if c.closing.Err() != nil {
 		return
 	}
-	c.scheduler.WakeInTurn(c, clock.Now()-time.Millisecond)
+	c.scheduler.WakeInTurn(c, clock.Now(), clock.Now()-time.Millisecond)
 	select {
 	case <-time.After(time.Millisecond):
 	case <-c.closing.Done():

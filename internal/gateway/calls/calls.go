@@ -109,6 +109,7 @@ type call struct {
 	ctx            context.Context
 	from           *access.Caller
 	scheduler      *conns.Scheduler
+	born           clock.Instant
 	returnAccepted bool
 	held           uint64 // the round that the client holds, or zero
 	ancestry       *ancestry.Table
@@ -129,7 +130,7 @@ func (c *call) Deliver(_ uint64, r dispatch.Reply, now clock.Instant, _ time.Dur
 	case interim && !c.returnAccepted:
 	case !interim && r.Accepted.Deadline != 0: // it comes with the rest of its round
 		c.final = r
-		c.scheduler.WakeInTurn(c, now)
+		c.scheduler.WakeInTurn(c, c.born, now)
 	default:
 		c.send(r)
 	}
@@ -157,7 +158,10 @@ func (s *Service) startCall(ctx context.Context, from *access.Caller, o *dispatc
 }
 
 func (s *Service) newCall(ctx context.Context, from *access.Caller, returnAccepted bool) *call {
-	return &call{ctx: ctx, from: from, scheduler: s.scheduler, ancestry: s.ancestry, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
+	return &call{
+		ctx: ctx, from: from, scheduler: s.scheduler, ancestry: s.ancestry,
+		born: clock.Now(), returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1),
+	}
 }
 
 // noteRefusal holds a refusal against the connection. It may hang up on the caller,

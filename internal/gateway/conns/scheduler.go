@@ -19,9 +19,9 @@ import (
 type Scheduler struct {
 	group int // how many of each queue go in together
 
-	mu sync.Mutex
-	// Connections that have something to read, and calls that have their answer.
-	readers, answers queue
+	mu      sync.Mutex
+	readers queue // connections that have something to read
+	answers answered
 	// unqueued counts the readers that went straight in since the cores were last free.
 	unqueued int
 	running  bool
@@ -63,7 +63,7 @@ func (s *Scheduler) awaitTurn(now clock.Instant) {
 		return
 	}
 	mine := make(turn)
-	s.join(&s.readers, waiter{now, mine})
+	s.join(waiter{now, mine})
 	s.mu.Unlock()
 	<-mine
 }
@@ -81,7 +81,7 @@ func (s *Scheduler) admitHandshake(now clock.Instant) bool {
 		return false
 	}
 	s.handshakes.Add(1)
-	s.join(&s.readers, waiter{now, handshake{s}})
+	s.join(waiter{now, handshake{s}})
 	return true
 }
 
@@ -89,16 +89,21 @@ type handshake struct{ *Scheduler }
 
 func (h handshake) Wake() { h.handshakes.Add(-1) }
 
-// WakeInTurn queues a call that has its answer. It never blocks.
-func (s *Scheduler) WakeInTurn(w Waker, now clock.Instant) {
+// WakeInTurn queues a call that began at born, and now has its answer. It never blocks.
+func (s *Scheduler) WakeInTurn(w Waker, born, now clock.Instant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.join(&s.answers, waiter{now, w})
+	s.answers.add(waiter{born, w}, now)
+	s.start()
 }
 
-// join adds to a queue. The caller holds mu.
-func (s *Scheduler) join(l *queue, w waiter) {
-	*l = append(*l, w)
+// The caller of join and of start holds mu.
+func (s *Scheduler) join(reader waiter) {
+	s.readers = append(s.readers, reader)
+	s.start()
+}
+
+func (s *Scheduler) start() {
 	if !s.running {
 		s.running = true
 		go s.run()
@@ -160,5 +165,5 @@ func (l queue) age(now clock.Instant) time.Duration {
 func (s *Scheduler) Waits(now clock.Instant) (reader, answer time.Duration, calls int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.readers.age(now), s.answers.age(now), len(s.answers)
+	return s.readers.age(now), s.answers.age(now), len(s.answers.calls)
 }

@@ -23,7 +23,9 @@ func TestOtherWorkNeverQueuesBehindAllTheReaders(t *testing.T) {
 
 func TestTheSchedulerReportsBothQueues(t *testing.T) {
 	const now = time.Hour
-	s := &Scheduler{readers: queue{{since: now - 3*time.Second}}, answers: queue{{since: now - 5*time.Second}, {since: now}}}
+	s := &Scheduler{readers: queue{{since: now - 3*time.Second}}}
+	s.answers.add(waiter{since: now - 6*time.Second}, now-5*time.Second)
+	s.answers.add(waiter{since: now - 7*time.Second}, now)
 	if reader, answer, calls := s.Waits(now); reader != 3*time.Second || answer != 5*time.Second || calls != 2 {
 		t.Fatalf("a reader has waited %v, and the first of %d calls %v", reader, calls, answer)
 	}
@@ -32,7 +34,7 @@ func TestTheSchedulerReportsBothQueues(t *testing.T) {
 func TestOnlyAConnectionThatIgnoresRefusalsGivesWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := newTable(10, NewScheduler())
-		all.scheduler.answers = queue{{since: clock.Now() - time.Second}}
+		all.scheduler.answers.add(waiter{}, clock.Now()-time.Second)
 		for refusals, want := range map[int]bool{1000: false, 3000: true} {
 			c := &Conn{all: all, born: clock.Now()}
 			for range refusals {
