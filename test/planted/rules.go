@@ -128,6 +128,10 @@ var gatewayRules = []bug{
 	without("gateway-spares-the-light", gatewayFile, `if place.Light {`, `if false {`).under("gateway-heavy-caller"),
 	without("gateway-spares-bystanders", gatewayFolder+"/account.go", ` || bystander`, ` || bystander && false`).under("shard-two-large-callers"),
 	without("gateway-no-bystander-after-an-outage", gatewayFolder+"/account.go", ` && !afterOutage`, ``).under("outage-of-10-s"),
+	without("gateway-large-bystander", gatewayFolder+"/account.go", `sign < h.spared ||`, ``).under("two-large-callers-after-an-outage"),
+	without("gateway-presumes-its-load", gatewayFolder+"/usual.go", `calm && u.rate < minRate`, `false`).
+		by(gatewayFolder, "TestANewGatewaysFirstAnswersAreNotItsUsualLoad"),
+	without("gateway-crowds-limit-ends", gatewayFile, ` && c.window.lately()`, ``).by(gatewayFolder, "TestTheLimitOnAnOutagesCrowdEndsOnceNothingIsLate"),
 	without("gateway-polls-are-free", gatewayFile, `(verdict != Admitted || c.window.size > 0)`, `verdict != Admitted`).
 		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
 	without("gateway-stall-is-no-load", gatewayFolder+"/capacity.go", `>= longestStall.Seconds()`, `> 0`).

@@ -91,6 +91,7 @@ func (f *fading) add(now time.Duration, amount float64) float64 {
 type habit struct {
 	usual, next standing // as the spell before last began, and the last
 	spell       int
+	spared      int // the sign until which it is a large bystander
 }
 
 // standing is a caller's recent cost, and that of all callers.
@@ -101,27 +102,38 @@ const (
 	spellSigns = 2 * samples
 	// A bystander's cost has risen by ownRise at most, and that of all callers by othersRise times as much.
 	ownRise, othersRise = 2, 1.5
+	// A flood's client soon holds back, and sends less than a steady caller. Its queue may last for sparedSigns more.
+	sparedSigns = 8 * samples
 )
 
-// bystander reports whether a caller costs about what it used to, while others have risen.
-func (h *habit) bystander(now standing, spell int) bool {
+// bystander reports whether a caller costs about what it used to, while others have risen. A small caller may by chance, and
+// most do after an outage, as they were held back. So only a large one is believed then, or for longer than it looks so.
+func (h *habit) bystander(now standing, spell, sign int, afterOutage bool) bool {
 	if spell != h.spell {
 		if h.usual = h.next; spell > h.spell+1 {
 			h.usual = standing{}
 		}
 		h.spell, h.next = spell, now
 	}
-	return now.own <= ownRise*h.usual.own && now.all/h.usual.all > othersRise*now.own/h.usual.own
+	if now.own > ownRise*h.usual.own {
+		h.spared = 0
+		return false
+	}
+	othersRose := now.all/h.usual.all > othersRise*now.own/h.usual.own
+	if othersRose && h.usual.own > floodShare*h.usual.all {
+		h.spared = sign + sparedSigns
+	}
+	return sign < h.spared || othersRose && !afterOutage
 }
 
 // callers places requests among all that a gateway has lately been offered.
 type callers struct {
 	cost            fading
 	byCost, byCount fair.Crowd
-	calm            int // counts the signs at which neither the gateway nor a shard was short of room
+	signs, calm     int // all, and those at which neither the gateway nor a shard was short of room
 }
 
-// place takes whether an outage has just ended. Everyone then comes back at once, and nobody is a bystander.
+// place takes whether an outage has just ended.
 func (cs *callers) place(now time.Duration, r *Request, afterOutage bool, random func() float64) fair.Place {
 	a, lot, requests := r.From, random(), float64(r.States)
 	if g := a.Group; g != nil { // its rank among the members is its height in their column
@@ -137,6 +149,6 @@ func (cs *callers) place(now time.Duration, r *Request, afterOutage bool, random
 	cs.byCost.Add(now, level, cost)
 	cs.byCount.Add(now, level, requests)
 	above, _ := cs.byCost.Shares(fair.LevelOf(farMore * column))
-	bystander := a.habit.bystander(lately, cs.calm/spellSigns) && !afterOutage
+	bystander := a.habit.bystander(lately, cs.calm/spellSigns, cs.signs, afterOutage)
 	return fair.Place{Level: level, Light: above > floodShare || bystander || r.Called}
 }

@@ -129,3 +129,25 @@ func TestWasteGivesWayToAShardsShortageOnlyWhileItLasts(t *testing.T) {
 		}
 	}
 }
+
+// A light caller's spends are spared a shard's share of refusals.
+func TestASteadyCallerStaysLightWhileAFloodHoldsBack(t *testing.T) {
+	o, steady, flooder := observer{Controller: newController()}, new(admission.Account), new(admission.Account)
+	short := admission.Signs{ShardsRefuse: true}
+	light := func(a *admission.Account) bool {
+		place, _ := o.Admit(o.now, admission.Request{From: a, States: 1}, noPass)
+		return place.Light
+	}
+	o.share(admission.Signs{}, 10, alone(steady, 5000))
+	o.share(short, 1, alone(steady, 5000), alone(flooder, 20_000))
+	if o.share(short, 7, alone(steady, 5000), alone(flooder, 1000)); !light(steady) {
+		t.Error("it is blamed for the flood's queue")
+	}
+	if o.share(short, 10, alone(steady, 5000)); light(steady) {
+		t.Error("it is spared long after the flood")
+	}
+	o.share(short, 1, alone(steady, 5000), alone(flooder, 20_000))
+	if o.share(short, 2, alone(steady, 40_000)); light(steady) {
+		t.Error("it is spared though it floods")
+	}
+}

@@ -194,7 +194,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	if c.calm = min(c.calm+1, c.served); s.Flooded {
 		c.calm = 0
 	}
-	if c.calm >= surgeSigns && !s.ShardsRefuse {
+	if c.callers.signs++; c.calm >= surgeSigns && !s.ShardsRefuse {
 		c.callers.calm++
 	}
 	c.usual.observe(interval, c.window.size == 0 && !c.Refusing(), c.capacity.forecast(), s)

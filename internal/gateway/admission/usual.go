@@ -7,7 +7,8 @@ import "time"
 // before would only lose spends, so the limits let that much pass.
 //
 // A gateway that has carried nothing before an outage, as none has in an upgrade, presumes that all it is offered
-// is usual until that outage is over. Its first answers are no guide: they are for the few spends that were already certified.
+// is usual until it answers as many, or the outage is over.
+// Its first answers are no guide: they are for the few spends that were already certified.
 type usual struct {
 	rate float64
 	// offered follows a burst, and lasting does not.
@@ -35,13 +36,13 @@ func (u *usual) observe(interval time.Duration, calm bool, most float64, s Signs
 	u.offered.observe(interval, samples/3.0)
 	faded := u.rate * (1 - usualFades/samples)
 	switch {
+	case u.presumes > 0 && u.finished.rate > max(u.lasting.rate, minRate), u.presumes == 1:
+		u.presumes, u.rate = 0, min(u.rate, u.finished.rate)
 	case s.Backlog && (u.presumes > 0 || calm && u.rate < minRate):
 		u.presumes = samples // a new leader's first status says nothing of its backlog
 		fallthrough
-	case u.presumes > 1:
+	case u.presumes > 0:
 		u.presumes, u.rate = u.presumes-1, min(max(faded, u.offered.rate), most)
-	case u.presumes == 1:
-		u.presumes, u.rate = 0, min(u.rate, u.finished.rate)
 	case calm:
 		u.rate = max(faded, min(u.offered.rate, u.finished.rate))
 	}

@@ -94,3 +94,11 @@ func TestAStreamMayBeOwedAnOutagesProofs(t *testing.T) {
 		}
 	}
 }
+
+func TestAPresumptionEndsOnceTheLoadIsCarried(t *testing.T) {
+	o := observer{Controller: newController()}
+	o.play(spell{outage, 8000, 0, 0, time.Second}, spell{outage, 8000, 0, 12_000, 4 * time.Second})
+	if admitted := 200_000 - o.play(spell{struggling, 40_000, 0, 40_000, 5 * time.Second}); admitted > 100_000 {
+		t.Errorf("of a flood of 200,000, it admitted %d", admitted)
+	}
+}

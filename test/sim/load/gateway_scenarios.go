@@ -24,6 +24,7 @@ var gatewayScenarios = []Scenario{
 	{Name: "shard-heavy-caller", layout: Layout{ReplicaCores: 1}, play: heavyCaller},
 	{Name: "gateway-two-large-callers", layout: Layout{Gateways: 1, GatewayCores: 1}, play: twoLargeCallers},
 	{Name: "shard-two-large-callers", layout: Layout{ReplicaCores: 1}, play: twoLargeCallers},
+	{Name: "two-large-callers-after-an-outage", layout: Layout{Gateways: 1, ReplicaCores: 1, Impatient: 0.2}, play: floodAfterAnOutage},
 	{Name: "another-callers-lookups", layout: Layout{ReplicaCores: 1}, play: anotherCallersLookups},
 }
 
@@ -86,6 +87,23 @@ func heavyCaller(r *run) {
 
 // twoLargeCallers is heavyCaller with all the sound clients under one maker, and the flood under another. Neither is far lighter.
 func twoLargeCallers(r *run) {
+	r.useTwoMakers()
+	heavyCaller(r)
+}
+
+// floodAfterAnOutage is twoLargeCallers while the shard still says that it is catching up.
+func floodAfterAnOutage(r *run) {
+	r.useTwoMakers()
+	r.warmUp(traffic{spends: 15_000})
+	r.Run(3 * second)
+	capacity := r.capacity()
+	failFor(2 * second)(r)
+	r.Run(3 * second)
+	r.offered.heavy = 2 * capacity
+	r.wait("flood", 10*second).allCertified()
+}
+
+func (r *run) useTwoMakers() {
 	for _, clients := range [][]*client{r.clients, r.attackers} {
 		maker := make([]admission.Group, r.gatewayCount())
 		for _, c := range clients {
@@ -94,7 +112,6 @@ func twoLargeCallers(r *run) {
 			}
 		}
 	}
-	heavyCaller(r)
 }
 
 // anotherCallersLookups is lookupFlood from callers who do nothing else.
