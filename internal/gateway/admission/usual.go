@@ -7,8 +7,8 @@ import "time"
 // before would only lose spends, so the limits let that much pass.
 //
 // A gateway that has carried nothing before an outage, as none has in an upgrade, presumes that all it is offered
-// is usual until it answers as many, or the outage is over.
-// Its first answers are no guide: they are for the few spends that were already certified.
+// is usual until it answers as many, or the outage is over. Its first answers are no guide: they are for
+// the few spends that were already certified. See journal/a-new-gateways-load.md.
 type usual struct {
 	rate float64
 	// offered follows a burst, and lasting does not.
