@@ -22,6 +22,7 @@ const maxSpareWait = 100 * time.Millisecond
 // awaitsSpareVotes reports whether a round with five commit votes is still to wait for more. A seat that
 // misses the wait is not waited for again until it has been in time, so a dead or slow one costs it once.
 // For a seat that has not even answered the Prepare, the wait counts from that. Across sites, a lost seat then costs next to nothing.
+// If it has left a renewal unanswered too, it counts from that. So a round that a frozen seat has kept waiting for a slice does not wait for it again.
 func (s *Sequencer) awaitsSpareVotes(r *sealedRound) bool {
 	a, now, wait := s.attempt, s.env.Elapsed(), min(maxSpareWait, s.cfg.RoundLength/10)
 	if r.quorumAt == 0 {
@@ -39,6 +40,8 @@ func (s *Sequencer) awaitsSpareVotes(r *sealedRound) bool {
 		a.tardy = ^r.commitVotes.Voted
 	case now >= r.proposedAt+wait:
 		a.tardy |= ^r.answered
+	default:
+		a.tardy |= ^r.answered &^ s.lease.heardWithin(ballot.RenewEvery+wait, now)
 	}
 	a.tardy &^= r.commitVotes.Voted
 	return a.heard&^a.tardy&^r.commitVotes.Voted != 0

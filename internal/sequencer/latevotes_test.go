@@ -72,3 +72,15 @@ func TestALostSiteCostsEvenItsFirstRoundLittle(t *testing.T) {
 		t.Fatalf("the round took %v, against the usual %v", wait, usual)
 	}
 }
+
+func TestSeatsThatFellSilentWellBeforeTheCloseAreNotWaitedFor(t *testing.T) {
+	n := newNet(t, 1, 1, Config{})
+	n.wantRounds(3, 5*time.Second)
+	usual := n.wait(n.round())
+	n.Run(600 * ms)
+	n.hook = func(p *simloop.Packet) { p.Drop = p.From == n.certifier(5) || p.From == n.certifier(6) }
+	n.wantRounds(1, 2*time.Second)
+	if wait := n.wait(n.round()); wait > usual+15*ms {
+		t.Fatalf("the round took %v, against the usual %v", wait, usual)
+	}
+}

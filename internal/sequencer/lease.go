@@ -61,6 +61,9 @@ func newLease(now, patience time.Duration) lease {
 
 func (l *lease) heard(now time.Duration) ballot.Seats { return seatsUntil(l.heardUntil, now) }
 
+// heardWithin is heard for a time shorter than silence.
+func (l *lease) heardWithin(d, now time.Duration) ballot.Seats { return l.heard(now + silence - d) }
+
 // seatsUntil returns the seats whose time has not run out.
 func seatsUntil(times [proof.CommitteeSize]time.Duration, now time.Duration) (seats ballot.Seats) {
 	for seat, until := range times {
