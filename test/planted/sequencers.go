@@ -17,6 +17,8 @@ const (
 
 var sequencerBugs = []bug{
 	plant("step-is-offered-before-its-mark", "internal/shard/propose/slice.go", ` || st.offer.Cut.Index > p.ledger.End()`, ``).in(sim.UnmarkedSteps),
+	plant("early-step-is-offered-before-its-mark", "internal/shard/propose/slice.go", `|| st.offer.Cut.Index > p.ledger.End()`, `|| st.last && st.offer.Cut.Index > p.ledger.End()`).
+		in(sim.UnmarkedSteps),
 	plant("unmarked-entry-serves-another-term", "internal/certifier/check/spends.go", `unmarked && of != term`, `unmarked && of == 0`).
 		by("internal/certifier/check", "TestANewLeaderInheritsOnlyTheEntriesThatWereMarked"),
 	plant("three-missing-locks-call-the-operator-in", "internal/ops/recovery/newlog/survey.go", `return k.Lock != nil })`, `return true })`).

@@ -58,7 +58,7 @@ func (c *Controller) RipeAfter(now time.Duration) time.Duration {
 	return max(c.marking.slow-mostOverlap, c.marking.slow/12)
 }
 
-// Ripe reports whether a last step may take an unmarked entry of this age: its mark should come soon, and is not overdue.
+// Ripe reports whether a step may take an unmarked entry of this age: its mark should come soon, and is not overdue.
 func (c *Controller) Ripe(age, now time.Duration) bool {
 	overdue := c.marking.slow + c.marking.slow/4
 	if c.atEase {
@@ -66,6 +66,11 @@ func (c *Controller) Ripe(age, now time.Duration) bool {
 	}
 	return age >= c.RipeAfter(now)-ripeSlack && age <= overdue
 }
+
+// StepsAhead reports whether the steps before the last take Ripe entries too. The seats then check those well before the close,
+// when every shard needs them at once. Within one site marks are too quick for that to matter. And a shard
+// that is behind has marked entries enough, and no window to spare for steps that wait for marks.
+func (c *Controller) StepsAhead() bool { return c.atEase && c.gauges.markDistance() > ripeSlack }
 
 // wait is how long a new spend would wait for its mark, given how long the oldest entry has. Age alone shows a very
 // slow disk only seconds after the log was last empty, and what came in meanwhile would expire. So what

@@ -40,6 +40,7 @@ type staff struct {
 	called   ballot.Seats // those, and the reserves since
 	late     ballot.Seats // those that it no longer counts on
 	bypassed ballot.Seats // those of them whose forwarders may be at fault
+	slow     ballot.Seats // see spare.go
 	trips    [proof.CommitteeSize]time.Duration
 
 	calledAt [proof.CommitteeSize]time.Duration // zero for the chosen
@@ -117,7 +118,13 @@ func (s *slice) noteAttestation(seat int, st *step) {
 		st.timing.pace = max(now-s.staff.trips[seat], st.start)
 		// A seat may take twice as long over the work as the third did.
 		st.timing.due = 2*st.timing.pace - st.start + s.farthest() + callSlack
-		s.p.ledger.After(st.timing.due-now, func() { s.callFor(st) })
+		s.p.ledger.After(st.timing.due-now, func() {
+			s.noteSlow(st)
+			s.callFor(st)
+		})
+		if st.last {
+			s.watchLastStep(st)
+		}
 	case proof.Quorum:
 		s.judge(st)
 		if waiting := s.staff.calledFor; waiting != nil && slices.Index(s.steps, waiting) < slices.Index(s.steps, st) {
@@ -294,7 +301,7 @@ func (s *slice) dismissStaff() {
 	for _, st := range s.steps {
 		s.judge(st)
 	}
-	s.p.staffing.spare.noteSlice(s.staff.late &^ s.staff.bypassed)
+	s.p.staffing.spare.noteSlice((s.staff.late | s.staff.slow) &^ s.staff.bypassed)
 	if s.weight > 0 && s.p.staffing.busy && !s.heavy() {
 		s.p.staffing.busy, s.p.staffing.next = false, 0
 	}

@@ -51,7 +51,7 @@ type step struct {
 	end    uint64 // the log index that it reaches
 	weight int    // with the steps before it
 	timing timing
-	last   bool         // it was taken as the last
+	last   bool         // the round waits for it
 	flight *flow.Flight // nil once it is attested, or if it has no spends
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
@@ -117,7 +117,7 @@ func (s *slice) Built(o *ledger.Overlay) {
 	if fact.Added > 0 {
 		st.offer.Added, st.offer.Spends, st.offer.Roots = fact.Added, fact.Spends, roots
 	}
-	if s.publish(); st.attested() {
+	if s.publish(number); st.attested() {
 		return
 	}
 	for seat := range proof.CommitteeSize {
@@ -127,11 +127,10 @@ func (s *slice) Built(o *ledger.Overlay) {
 	}
 }
 
-// publish asks the followers about the latest step, once that is built and its cut is marked. Until then
-// no follower or sequencer may hear of it: they take the leader's word that no later leader can have another log.
-func (s *slice) publish() {
-	p, number := s.p, len(s.steps)-1
-	st := s.steps[number]
+// publish asks the followers about a step, once it is built and its cut is marked. Until then no follower
+// or sequencer may hear of it: they take the leader's word that no later leader can have another log.
+func (s *slice) publish(number int) {
+	p, st := s.p, s.steps[number]
 	if st.votes == nil || st.cosigned != nil || st.offer.Cut.Index > p.ledger.End() {
 		return
 	}
@@ -162,7 +161,9 @@ func (s *slice) dropCancelledSplit(st *step) bool {
 // Marked follows the mark of each entry of spends.
 func (p *Proposer) Marked() {
 	for _, s := range p.slices {
-		s.publish()
+		for number := s.landed(); number < len(s.steps); number++ {
+			s.publish(number)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (p *Proposer) work(unsealed uint64) {
 		}
 		return
 	}
-	next := p.nextStretch(s, round, p.flow.StepLimit(), l.End())
+	next := p.nextStretch(s, round, p.flow.StepLimit(), p.earlyEnd(s))
 	laterWillDo := round+p.splitWait() < next.deadline || next.splits && next.weight == 0
 	maySkip := s == nil && !next.due && round < unsealed+wire.MaxAhead && laterWillDo
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, Splits: next.splits, MaySkip: maySkip}
@@ -85,7 +85,20 @@ func (p *Proposer) finish(s *slice, round uint64) {
 		p.takeStep(s, last, finished)
 	default:
 		s.state = finished
+		s.endOnLatest()
 		s.offer()
+	}
+}
+
+// endOnLatest is for a slice whose latest step went so far ahead that it left nothing for a last one. If the
+// round now waits for that step, it shows how long last steps take, and which seats are slow with them.
+func (s *slice) endOnLatest() {
+	st := s.steps[len(s.steps)-1]
+	if st.flight == nil || !s.p.flow.StepsAhead() {
+		return
+	}
+	if st.last = true; st.timing.pace != 0 {
+		s.watchLastStep(st)
 	}
 }
 
@@ -100,6 +113,14 @@ func (p *Proposer) ripeEnd(s *slice) uint64 {
 		end++
 	}
 	return end
+}
+
+// earlyEnd is ripeEnd for the steps before the last.
+func (p *Proposer) earlyEnd(s *slice) uint64 {
+	if p.flow.StepsAhead() {
+		return p.ripeEnd(s)
+	}
+	return p.ledger.End()
 }
 
 // openSlice returns the slice that more steps will be added to, or nil.
