@@ -207,12 +207,12 @@ func (c *Checker) tick() {
 // before signatures, since a closed round is waiting for them.
 func (c *Checker) pump() {
 	workers := cmp.Or(c.cfg.Workers, min(max(parallel.Cores()-1, 1), maxWorkers))
-	for idle := 0; idle < len(c.shards) && c.running < workers; {
+	for idle, whole := 0, c.hasBatch(); idle < len(c.shards) && c.running < workers; {
 		c.turn = (c.turn + 1) % len(c.shards)
 		s := c.shards[c.turn]
-		started := c.startPart(s) || c.startBatch(s)
+		started := c.startPart(s) || c.startBatch(s, whole)
 		if started {
-			idle = 0
+			idle, whole = 0, c.hasBatch()
 		} else {
 			idle++
 		}

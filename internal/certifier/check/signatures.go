@@ -9,10 +9,20 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// startBatch starts checking a shard's oldest queued spends, if they make a batch or have been flushed.
+// hasBatch reports whether the shards' queues together make a batch. A round's last entries are small, and
+// would otherwise each wait for a tick, or for the last step, which the round then waits for.
+func (c *Checker) hasBatch() bool {
+	queued := 0
+	for _, s := range c.shards {
+		queued += s.queued
+	}
+	return queued >= sigcheck.Batch
+}
+
+// startBatch starts checking a shard's oldest queued spends, if a whole batch is to be had or they have been flushed.
 // A small batch costs more for each spend, so any room in it goes to the other shards' queues.
-func (c *Checker) startBatch(s *shard) bool {
-	if s.queued < sigcheck.Batch && s.flushed == 0 {
+func (c *Checker) startBatch(s *shard, whole bool) bool {
+	if s.flushed == 0 && (s.queued == 0 || !whole) {
 		return false
 	}
 	var b batch

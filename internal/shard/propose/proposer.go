@@ -8,8 +8,8 @@
 // the round is built again to the cut that was taken, as a follower
 // builds it. The rest of the spends are still in the log, for the next round.
 //
-// A busy shard's last step also takes entries that are about to be marked, so that
-// the seats check it meanwhile. It is neither offered nor cosigned until they are.
+// A busy shard's steps after the first also take entries that are about to be marked, so that
+// the seats check those meanwhile. Such a step is neither offered nor cosigned until they are.
 //
 // A busy shard has five seats check a slice, and calls the others only if those are late (reserves.go).
 //
