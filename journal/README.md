@@ -34,6 +34,7 @@ If you read only five, read these:
 | Replicas that return on old disks | Raft, with the certifiers storing each term and commit point | Requiring the highest mark of all, which one unfinished mark would turn into an outage | [log](log.md), [replica](replica.md) |
 | Old keys and huge terms | One certifier is believed only about current keys, and no term passes the clock | A fixed highest term; never believing an old key | [former-keys-and-terms](former-keys-and-terms.md), [forgetting-former-keys](forgetting-former-keys.md) |
 | A leader that lies | Marks name a running hash of the log, and certifiers sign their acknowledgements | A sum of hashes; a second phase on every spend; both followers acknowledging | [marks-bind-the-entries](marks-bind-the-entries.md), [a-leaders-own-term](a-leaders-own-term.md), [marks-and-signers](reviews/marks-and-signers.md) |
+| Retired keys in a shard's election | Only current keys vouch for a mark, and a leader steps down if that strands anyone | An election in every shard at each replacement; three or four current keys in a proof | [retired-keys-and-marks](retired-keys-and-marks.md) |
 | Followers' checks of signatures | Only small entries, and others on doubt | Checking all; checking a sample | [checking-on-doubt](checking-on-doubt.md) |
 | Certifying a round | Ballots with prepare, lock and commit votes | One signature a round, which cannot survive a failed attempt | [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md) |
 | Who chooses a cut | The shard signs its whole share of the round | Voters comparing it with their marks; putting it in the attestation | [signed-cuts](signed-cuts.md) |
@@ -79,6 +80,7 @@ If you read only five, read these:
 | Admission at a shard | Go by how long work waits, and have gateways refuse the excess | An on-off threshold; refusing at the leader | [shard-floods](shard-floods.md), [slow-committee](slow-committee.md), [overload-on-two-cores](overload-on-two-cores.md), [overload-against-the-release](overload-against-the-release.md) |
 | The backlog after an outage | One state of catching up, with a fading allowance | Ending it after one calm second | [catching-up](catching-up.md) |
 | Admission at a gateway | Always a rate, and a window once something is late | A rate alone; a window alone | [capacity](capacity.md), [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md) |
+| A new gateway's usual load | Presume that what it is offered is usual, until it has answered as many | Being told by the old program; the network's rate | [a-new-gateways-load](a-new-gateways-load.md) |
 | Who is refused | The callers who cost most | A queue or a bucket for each caller | [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md) |
 | Polls of an accepted spend | They pass an overload, and a follower vouches for them | Receipts from clients; telling every gateway of every spend | [asking-again](asking-again.md), [accepted-questions](accepted-questions.md) |
 | A crowd of phones | Numbered tickets, at a second address if need be | Tickets that hold a time; a ticket in the Hello | [turns](turns.md), [turns-and-refusals](reviews/turns-and-refusals.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md) |
@@ -109,6 +111,7 @@ If you read only five, read these:
 | A dead replica | A learner copies the log, the old place is closed, and the certifiers promote the learner | Promoting at once, and undoing it if a mark is lost | [unattended-repair](unattended-repair.md), [clients-under-repairs](reviews/clients-under-repairs.md) |
 | New machines' keys | Each machine offers fresh keys, signed by its own | A list made in advance; derived keys | [joining](joining.md) |
 | A stolen operator's key | A file that the owner places by hand names the new key | The old key signing the new; a second offline key | [operator-keys](operator-keys.md) |
+| Revoked tokens and old copies of the operator's folder | Each edition counts revocations, and the highest count decides | A majority of the machines; a set that only grows | [revocations-add-up](revocations-add-up.md) |
 | Keys in hardware | The module signs votes, and licenses a key in memory for the rest | A job for every signature | [keys-in-agents](keys-in-agents.md) |
 | Replacing or moving a certifier | Five others consent, and a lease from four peers stops the old process | Peers refusing its connections; a handover to the same committee | [consent](consent.md), [cancelling-a-replacement](cancelling-a-replacement.md), [moving-a-certifier](moving-a-certifier.md) |
 | Losing a site | Four sites, and commands refuse a layout that newly depends on one | Counting quorums by site | [four-sites](four-sites.md), [the-wait-across-sites](the-wait-across-sites.md), [cold-links-and-a-hasty-refusal](cold-links-and-a-hasty-refusal.md), [trimming-the-calm-wait](trimming-the-calm-wait.md) |
@@ -128,7 +131,7 @@ If you read only five, read these:
 | A quick default run | Plain `go test` is quick, and any `-run` pattern runs every case | `-short`; a build tag; an environment variable | [the-quick-run](the-quick-run.md) |
 | Checking the promises | A checker that shares no code judges what clients saw under real faults | Turning retries off in tests | [fault-tests](fault-tests.md), [promise-check](promise-check.md) |
 | What is assumed | It is written down, with the holes that stay | Closing each hole at the cost of a promise | [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md) |
-| The manual | Four parts, in the field's usual words, with tests of every link and flag | Short pages in a private vocabulary | [the-manual-in-four-parts](the-manual-in-four-parts.md) |
+| The manual | Four parts, in the field's usual words, with tests of every link and flag | Short pages in a private vocabulary | [the-manual-in-four-parts](the-manual-in-four-parts.md), [task-pages](task-pages.md) |
 
 ## Measurements
 
