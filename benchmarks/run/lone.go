@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -38,7 +39,7 @@ func lone(ctx context.Context, n *network) error {
 	var loadErr error
 	start := time.Now().Add(connectTime)
 	loading.Go(func() {
-		_, loadErr = n.bench(ctx, n.rate, "--start", start.Format(time.RFC3339Nano), "--duration", (2*loneSettle + 2*loneSpell).String())
+		_, loadErr = n.bench(ctx, n.rate, "--start", start.Format(time.RFC3339Nano), "--duration", (2*loneSettle + 3*loneSpell).String())
 	})
 	err := sleep(ctx, time.Until(start)+loneSettle)
 	if err == nil {
@@ -55,16 +56,23 @@ type trip struct {
 	make func() error
 }
 
-// timeLone has the carriers work side by side, as each adds next to no load.
+// timeLone has the carriers work side by side, as each adds next to no load. All use one gateway,
+// or it would be chance which of them shared its polls.
 func (n *network) timeLone(ctx context.Context, label string) error {
-	phone, err := client.New(n.public, client.Options{Calls: client.Datagrams})
+	gateway := n.public.Gateways[:1]
+	browser, err := client.New(n.public, client.Options{Gateways: gateway, Calls: client.HTTPS})
+	if err != nil {
+		return err
+	}
+	defer browser.Close()
+	phone, err := client.New(n.public, client.Options{Gateways: gateway, Calls: client.Datagrams})
 	if err != nil {
 		return err
 	}
 	defer phone.Close()
 	var terminals [3 + spenders]*terminal
 	for i := range terminals {
-		if terminals[i], err = n.openTerminal(ctx); err != nil {
+		if terminals[i], err = openTerminal(ctx, browser); err != nil {
 			return err
 		}
 		defer terminals[i].Close()
@@ -76,7 +84,7 @@ func (n *network) timeLone(ctx context.Context, label string) error {
 		{"stream", loneGap, func() error { return terminals[0].lookUp(n.oldState(), client.Spent) }},
 		{"unspent", loneGap, func() error { return terminals[1].lookUp(randomHash(), client.Unspent) }},
 		{"chained", 0, func() error { return terminals[2].lookUp(n.oldState(), client.Spent) }},
-		{"HTTPS", loneGap, call(n.client, n.oldState, client.Spent)},
+		{"HTTPS", loneGap, call(browser, n.oldState, client.Spent)},
 		{"datagram", loneGap, call(phone, n.oldState, client.Spent)},
 	})
 	if err != nil {
@@ -88,7 +96,14 @@ func (n *network) timeLone(ctx context.Context, label string) error {
 		spent++
 		return terminals[3+spent%spenders].submit(proof.SignSpend(n.public.ID, key, randomHash(), randomHash()))
 	}
-	return timeTrips("lone acceptance "+label, []trip{{"stream", loneGap, submit}})
+	if err := timeTrips("lone acceptance "+label, []trip{{"stream", loneGap, submit}}); err != nil {
+		return err
+	}
+	// This is timed apart, since it hurries the shard for all.
+	return timeTrips("lone Submit "+label, []trip{{"HTTPS", 10 * loneGap, func() error {
+		r, err := browser.Submit(ctx, proof.SignSpend(n.public.ID, key, randomHash(), randomHash()))
+		return cmp.Or(err, expectAccepted(r.Outcome))
+	}}})
 }
 
 func timeTrips(label string, trips []trip) error {
@@ -128,9 +143,9 @@ type answer struct {
 	outcome client.Outcome
 }
 
-func (n *network) openTerminal(ctx context.Context) (t *terminal, err error) {
+func openTerminal(ctx context.Context, c *client.Client) (t *terminal, err error) {
 	t = &terminal{answers: make(chan answer, spenders)}
-	t.Stream, err = n.client.OpenStream(ctx, client.StreamOptions{Interim: true, OnResult: func(r *client.Result) { t.answers <- answer{r.Tag, r.Outcome} }})
+	t.Stream, err = c.OpenStream(ctx, client.StreamOptions{Interim: true, OnResult: func(r *client.Result) { t.answers <- answer{r.Tag, r.Outcome} }})
 	return t, err
 }
 
@@ -147,10 +162,14 @@ func (t *terminal) submit(spend proof.Spend) error {
 	if err := t.Spend(t.sent, &spend); err != nil {
 		return err
 	}
-	if outcome := t.await(); outcome != client.Certified { // a proof may overtake its acceptance
-		return expect(outcome, client.Accepted)
+	return expectAccepted(t.await())
+}
+
+func expectAccepted(outcome client.Outcome) error {
+	if outcome == client.Certified { // a proof may overtake its acceptance
+		return nil
 	}
-	return nil
+	return expect(outcome, client.Accepted)
 }
 
 // await passes over the proofs of earlier spends.
