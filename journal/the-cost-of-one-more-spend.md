@@ -88,4 +88,4 @@ A surge that makes a one-core leader miss a round has no proofs to make for two 
 
 Sixteen streams that each keep 256 lookups open get 200,000 answers a second, and got 321,000 to 338,000 at d23a4452 (32 Zen 3 cores, three runs each in turn). Lookups of unspent states fell from 202,000 to 175,000. Swapping the programs showed that the gateway is the cause, and not the client.
 
-The first figure is 4,096 lookups in each 20 ms, so every window waits out a whole gathering. **The first guess was the larger inbox, and was wrong.** Submitting an inbox of lookups at 512 (f0072f54), or at 256, changed nothing, and was taken back. By reading, the cause is a step earlier: a busy gateway does not read its streams until a dispatcher wants their requests, so no inbox can fill sooner. A stream whose last read held many lookups could be read again at once. That is not built, so this stays slower than the last release. A reader can keep more lookups open to make up for it.
+The first figure is 4,096 lookups in each 20 ms, so every window waits out a whole gathering. **The first guess was the larger inbox, and was wrong.** Submitting an inbox of lookups at 512 (f0072f54), or at 256, changed nothing, and was taken back. By reading, the cause is a step earlier: a busy gateway does not read its streams until a dispatcher wants their requests, so no inbox can fill sooner. [Changing both](no-slower-than-the-release.md#readers-that-keep-a-window-of-lookups-open) won it back.
