@@ -109,7 +109,9 @@ func (s secureHTTP2) Write(p []byte) (int, error) {
 //
 //nolint:staticcheck // the copy of this package in net/http takes nothing but a *tls.Conn
 func countSecureFrames(server *http.Server) {
-	h2 := new(http2.Server)
+	// The default scheduler looks at every open call for each frame that it writes, and most calls only wait for
+	// their round. So each would cost more as a surge grew. This one keeps only those with something to write.
+	h2 := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
 	_ = http2.ConfigureServer(server, h2) // it fails only for a list of ciphers, and there is none
 	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, conn *tls.Conn, handler http.Handler) {
 		ctx := withConnection(context.WithValue(context.Background(), http.ServerContextKey, server), conn)
