@@ -1,6 +1,6 @@
 # A line whose pace changes
 
-[The waiting room](turns.md) was tuned against a gateway of a fixed capacity, and used 99% of it. On real processes patient phones got 64%. A model did the work. Real figures are single runs of `benchmarks/run`, with all the servers on one core of a busy machine, and a crowd of 3.3 C for 12 s. C was stated, at about what that core carries.
+[The waiting room](turns.md) was tuned against a gateway of a fixed capacity, and used 99% of it. On real processes patient phones got 64%. A model did the work. Real figures are single runs of `benchmarks/run`, with all the servers on one core of a busy machine, and a crowd of 3.3 C for 12 s. C was stated, at about what that core carries, and the machine's speed varied between runs.
 
 ## How we knew
 
@@ -31,7 +31,7 @@ Three more changes have direct tests only:
 
 - **A cut is taken from the pace's recent peak.** Giving way lowers the rate of calls, and the next cut was taken from that. When the gateway's core was short for 15 s, the pace fell from 5,000 to 260, and took 22 s to return.
 - **The ceiling rises only while it is used.** In a gap it grew from 3,100 to 13,000, and the returning crowd overshot.
-- **A Request with a cookie counts for neither side** in judging whose backlog the socket has. A called phone's counted as another's, so the line's share was about a half, and 1% of everyday payments were refused. In the next whole run, 0.06% were.
+- **A Request with a cookie counts for neither side** in judging whose backlog the socket has. A called phone's counted as another's, so the line's share was about a half, and 1% of everyday payments were refused. In a later run on narrow links, 0.06% were.
 
 | Real processes | Before | With the three rules and the ceiling's rise |
 |---|---|---|

@@ -12,7 +12,19 @@ At 3.3 C, 33 and 53% of C was certified. A trace showed [the link's limit](a-sma
 
 I had first blamed the key exchanges of phones with kept keys, which were 45% of the gateway's time, mostly for requests that it then refused. They are still the floor: a refusal that a phone can believe needs one. Asking for a cookie first only in a flood of junk gained nothing, as a request with no token is then opened twice.
 
+### Counted again, on optimised builds
+
+With all the servers on one core, 10,000, 13,000 and 18,000 phones a second left 3,700, 5,200 and 6,000 certified in the worst 10 s. `bench` was 0.1, 0.4 and 1.7 s late, and the machine's speed varied. Admission refused nothing: the readers' Busy did all the shedding. The gateway's time went 37% on the socket's calls, at about 5 µs for a datagram and its reply, and 31% on opening Requests, at 13 µs each.
+
+- **Phones with kept keys take the room.** Only a Hello can be refused cheaply. At 18,000 a second they were a fifth of the phones, and nearly nine tenths of the Requests that were opened. A crowd with many more of them would overflow the socket, so it must take turns.
+- Refusing lookups while the socket is behind certified 5,260 and 3,560 a second, against 5,050 and 6,030, all with `bench` late. It was not kept.
+- About 0.2% ended *unknown*. By their rates, those are the spends whose retry or rival was under way when their refusal came, which a record cannot vouch for. So that mark needs quicker refusals, which took 1 to 2.5 s at p99.
+
+C used to be the highest rate that was carried for 10 s. Queues hide an excess for that long, so it is now confirmed for the length of the case.
+
 ## A line of patient phones
+
+[Later work](a-line-whose-pace-changes.md) found where most of these losses came from.
 
 3.3 C for 12 s, of which the first 5 s run at half pace and the last 2.5 s wait for proofs. So these shares are lower than a minute's would be.
 

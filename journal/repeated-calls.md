@@ -32,8 +32,16 @@ A queued spend still counts as under way, so neither it nor the first can be cal
 
 An earlier trial of the same rule, with a look each 100 ms, took a certified spend from 2,164 to 429 µs of the servers' time in a collapse. In a pair of runs with no collapse it cost 494 against 295. We did not find out whether that was noise.
 
+**The machine's speed swung about twofold within the hour.** A later run of the old client, at a quicker moment, did not collapse: it certified 3,300 a second. So the table shows the two states, and not the rule's worth in each. `TestRepeatedCallsDoNotExcuseEachOtherWhenRefusalsAreSlow` counts that: of 14 repeats none is sent, with refusals up to 6.5 s late.
+
+## The gateway's half
+
+Released clients keep the old rule, so we profiled a gateway under one. **16% of its time went in choosing the next HTTP/2 frame to write.** The library's scheduler walks every open stream of the connection for each frame, and a call's stream is open for a round or more, with up to 1,024 on a connection. So a call cost more the more were waiting, which feeds a collapse. The library's older scheduler keeps only streams that have something to write, and takes 0.9%.
+
+That scheduler is deprecated, and the library ignores it from Go 1.27 on. Profile a surge by calls again before that upgrade.
+
 ## Left
 
 - **The first two seconds.** A client holds nothing back until a refusal has come, and a gateway that shares its core forecasts the whole of it. It took 6 s of work, and most of the *unknown* are from then.
 - Once refusals take over half of a timeout, repeats are sent again, and can excuse each other.
-- Released clients have the old rule.
+- Released clients have the old rule, and refusing one of their calls still costs most of what serving it does.
