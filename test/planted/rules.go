@@ -127,7 +127,8 @@ var gatewayRules = []bug{
 	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, `, `(`).by(gatewayFolder, "TestTheRoomIsSharedFairly"),
 	without("gateway-spares-the-light", gatewayFile, `if place.Light {`, `if false {`).under("gateway-heavy-caller"),
 	without("gateway-spares-bystanders", gatewayFolder+"/account.go", ` || bystander`, ` || bystander && false`).under("shard-two-large-callers"),
-	without("gateway-no-bystander-after-an-outage", gatewayFolder+"/account.go", ` && !afterOutage`, ``).under("outage-of-10-s"),
+	without("gateway-no-bystander-after-an-outage", gatewayFolder+"/account.go", ` && !afterOutage`, ``).
+		by(gatewayFolder, "TestASmallCallerIsABystanderUnlessItWasHeldBackByAnOutage"),
 	without("gateway-large-bystander", gatewayFolder+"/account.go", `sign < h.spared ||`, ``).under("two-large-callers-after-an-outage"),
 	without("gateway-presumes-its-load", gatewayFolder+"/usual.go", `calm && u.rate < minRate`, `false`).
 		by(gatewayFolder, "TestANewGatewaysFirstAnswersAreNotItsUsualLoad"),
@@ -147,7 +148,8 @@ var gatewayRules = []bug{
 		by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-works-off-its-queue", inFlightFile, `, -fall)`, `, 0)`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-unread-stream", gatewayFile, `r.Unread-c.config.Round/2`, `0`).by(gatewayFolder, "TestOnlyAConnectionThatIsFarBehindIsRefused"),
-	without("gateway-surge-is-no-outage", gatewayFolder+"/usual.go", ` && !u.surged`, ``).under("shard-two-large-callers"),
+	without("gateway-surge-is-no-outage", gatewayFolder+"/usual.go", ` && !u.surged`, ``).
+		by(gatewayFolder, "TestASmallCallerIsABystanderUnlessItWasHeldBackByAnOutage"),
 	without("gateway-idle-window-stays", inFlightFile, ` && most*(1+windowSpan) > w.size`, ``).
 		by(gatewayFolder, "TestAWindowGrowsOnlyWhileItIsFull"),
 	without("dispatch-asks-another-replica", "internal/gateway/dispatch/inquiry.go", `!m.Behind ||`, `true ||`).

@@ -151,3 +151,27 @@ func TestASteadyCallerStaysLightWhileAFloodHoldsBack(t *testing.T) {
 		t.Error("it is spared though it floods")
 	}
 }
+
+func TestASmallCallerIsABystanderUnlessItWasHeldBackByAnOutage(t *testing.T) {
+	short, catchingUp := admission.Signs{ShardsRefuse: true}, admission.Signs{ShardsRefuse: true, Backlog: true}
+	for name, c := range map[string]struct {
+		first, then admission.Signs
+		light       bool
+	}{
+		"a surge":                         {short, short, true},
+		"a surge that makes a round late": {short, catchingUp, true},
+		"an outage's crowd":               {catchingUp, catchingUp, false},
+	} {
+		o, small, others := observer{Controller: newController()}, new(admission.Account), &sender{perSecond: 7000}
+		for range 7 {
+			others.accounts = append(others.accounts, new(admission.Account))
+		}
+		o.share(admission.Signs{}, 10, alone(small, 1000), others)
+		others.perSecond *= 3
+		o.share(c.first, 2, alone(small, 1000), others)
+		o.share(c.then, 2, alone(small, 1000), others)
+		if place, _ := o.Admit(o.now, admission.Request{From: small, States: 1}, noPass); place.Light != c.light {
+			t.Errorf("%s: it is light: %v", name, place.Light)
+		}
+	}
+}
