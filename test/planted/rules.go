@@ -111,7 +111,7 @@ var gatewayRules = []bug{
 	without("gateway-stated-capacity", gatewayFile, `cmp.Or(config.Capacity, math.Inf(1))`, `cmp.Or(math.Inf(1))`).
 		by(gatewayFolder, "TestAStatedCapacityHoldsFromTheFirstInstant"),
 	without("gateway-uploads", gatewayFolder+"/bucket.go", `-b.saves`, `0`).by(gatewayFolder, "TestAnIdleGatewayTakesAnUploadOfOverASecondsWork"),
-	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*c.usual.rate`, `rate`).by(gatewayFolder, "TestTheCrowdAfterAnOutageIsLetInAtUnderTwiceTheUsualRate"),
+	without("gateway-paces-the-crowd", gatewayFile, `crowdPasses*u.rate`, `rate`).by(gatewayFolder, "TestTheCrowdAfterAnOutageIsLetInAtUnderTwiceTheUsualRate"),
 	without("gateway-usual-rate-passes", gatewayFile, `usualPasses*c.usual.rate`, `0`).by(gatewayFolder, "TestTheUsualLoadPassesWhileItPilesUp"),
 	without("gateway-wait-for-a-core", gatewayFile, `min(c.signs.Requests, s.Requests)`, `0`).by(gatewayFolder, "TestAnOverloadIsServedAtCapacityWhateverTheMachine"),
 	without("gateway-steady-load-waits", gatewayFile, `reading -= c.config.Round / 2`, ``).by(gatewayFolder, "TestRequestsMayWaitHalfARoundToBeRead"),
@@ -133,6 +133,7 @@ var gatewayRules = []bug{
 	without("gateway-presumes-its-load", gatewayFolder+"/usual.go", `calm && u.rate < minRate`, `false`).
 		by(gatewayFolder, "TestANewGatewaysFirstAnswersAreNotItsUsualLoad"),
 	without("gateway-crowds-limit-ends", gatewayFile, ` && c.window.lately()`, ``).by(gatewayFolder, "TestTheLimitOnAnOutagesCrowdEndsOnceNothingIsLate"),
+	without("gateway-backlog-goes-first", gatewayFile, `rate = behindBacklog * u.rate`, ``).by(gatewayFolder, "TestTheBacklogOfAPauseGoesBeforeItsCrowd"),
 	without("gateway-polls-are-free", gatewayFile, `(verdict != Admitted || c.window.size > 0)`, `verdict != Admitted`).
 		by(gatewayFolder, "TestSpendsAreAdmittedAsFastAsAnswersLeave"),
 	without("gateway-stall-is-no-load", gatewayFolder+"/capacity.go", `>= longestStall.Seconds()`, `> 0`).

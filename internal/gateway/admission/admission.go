@@ -54,6 +54,8 @@ type Signs struct {
 	SocketBehind bool
 	// Backlog is whether a shard says that it is catching up after an outage, or none has a leader.
 	Backlog bool
+	// Paused is whether rounds have stopped for so long that the shards refuse new spends.
+	Paused bool
 	// Finished counts the final answers, other than refusals, that were sent since the last signs.
 	Finished int
 	// Processor is the processor time that the gateway has used since then.
@@ -98,6 +100,9 @@ const (
 	usualPasses = 1.1
 	// While an outage's backlog is late, it is at most crowdPasses times that.
 	crowdPasses = 1.65
+	// The backlog of a pause goes first, as its clients are about to give up. While backlogRounds of
+	// the usual load are in flight, the rate is behindBacklog of that. The crowd then gets all the room.
+	backlogRounds, behindBacklog = 4, 0.25
 	// Refusals begin once requests are admitted burst ahead of the rate, and are complete at twice that.
 	burst = 500 * time.Millisecond
 	// An idle gateway takes an upload of so much more work at once. One that uses quietShare of its rate takes none.
@@ -215,12 +220,17 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 
 func (c *Controller) setRate(now time.Duration) {
 	stated := c.config.Capacity - min(c.line.called.rate, lineShare*c.config.Capacity)
-	rate := c.limit(headroom)
+	rate := max(c.limit(headroom), usualPasses*c.usual.rate)
 	// Those who were turned away in an outage would hold up the proofs of those who have waited.
-	if c.usual.afterOutage && c.window.size > 0 && c.window.lately() && c.usual.rate > lightLoad {
-		rate = min(rate, crowdPasses*c.usual.rate)
+	if u := &c.usual; u.afterOutage && c.window.size > 0 && c.window.lately() && u.rate > lightLoad {
+		switch {
+		case !u.afterPause:
+			rate = min(rate, crowdPasses*u.rate)
+		case float64(c.signs.InFlight) > backlogRounds*c.config.Round.Seconds()*u.rate && !c.signs.Paused:
+			rate = behindBacklog * u.rate
+		}
 	}
-	rate = min(max(rate, usualPasses*c.usual.rate), stated)
+	rate = min(rate, stated)
 	longest := 3 * burst
 	if c.usual.afterOutage && c.usual.times() <= 1 && rate < stated { // the crowd has gone, and the usual load need not pay for it
 		longest = burst / 2

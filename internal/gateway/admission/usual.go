@@ -17,6 +17,8 @@ type usual struct {
 	presumes int
 	// afterOutage is set while a shard catches up, unless a surge came first. That makes rounds late too.
 	afterOutage, surged bool
+	// afterPause is set if that outage was long enough to turn spends away.
+	afterPause bool
 }
 
 const (
@@ -51,6 +53,7 @@ func (u *usual) observe(interval time.Duration, calm bool, most float64, s Signs
 		u.surged = u.presumes == 0 && u.rate > 0 && u.lasting.rate > 2*u.rate
 	}
 	u.afterOutage = s.Backlog && !u.surged || u.presumes > 0
+	u.afterPause = u.afterOutage && u.presumes == 0 && (u.afterPause || s.Paused)
 }
 
 // times is at most 1 while spends are offered no faster than is usual.

@@ -102,3 +102,18 @@ func TestAPresumptionEndsOnceTheLoadIsCarried(t *testing.T) {
 		t.Errorf("of a flood of 200,000, it admitted %d", admitted)
 	}
 }
+
+func TestTheBacklogOfAPauseGoesBeforeItsCrowd(t *testing.T) {
+	const second = time.Second
+	for _, paused := range []bool{false, true} {
+		o := observer{Controller: newController()}
+		o.play(usual, spell{outage, 8000, 0, 0, 5 * second}, spell{admission.Signs{Backlog: true, Paused: paused}, 0, 0, 0, second})
+		o.play(spell{struggling, 40_000, 0, 0, second})
+		behind := 40_000 - o.play(spell{struggling, 40_000, 0, 0, second})
+		o.play(spell{struggling, 40_000, 0, 80_000, 2 * second})
+		later := 40_000 - o.play(spell{struggling, 40_000, 0, 80_000, second})
+		if paused && (behind > 2000 || later < 40_000) || !paused && (behind < 8000 || later > 16_000) {
+			t.Errorf("paused: %v; in a second it admitted %d behind the backlog, and %d once that had gone", paused, behind, later)
+		}
+	}
+}

@@ -72,6 +72,7 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 		SocketBehind: carriers.SocketBehind,
 		Stuck:        in.view.Stuck(now),
 		Backlog:      in.view.CatchingUp(),
+		Paused:       in.view.Chain.Paused(),
 		Cores:        float64(parallel.Cores()),
 		Processor:    in.takeProcessor(),
 		Memory:       max(carriers.Memory, float64(in.Pending())/maxPending),

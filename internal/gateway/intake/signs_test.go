@@ -33,7 +33,7 @@ func TestTheSignsCoverEveryStage(t *testing.T) {
 		meter{in}.Finished(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_CERTIFIED}, false, 0)
 		meter{in}.Finished(dispatch.Refused(Busy), false, 0)
 	}
-	want := admission.Signs{Requests: 3 * time.Second, Answers: 6 * time.Second, Memory: 0.5, InFlight: maxPending/2 - 10 + 2, Stuck: true, Backlog: true, Finished: 5, Cores: float64(runtime.GOMAXPROCS(0))}
+	want := admission.Signs{Requests: 3 * time.Second, Answers: 6 * time.Second, Memory: 0.5, InFlight: maxPending/2 - 10 + 2, Stuck: true, Backlog: true, Paused: true, Finished: 5, Cores: float64(runtime.GOMAXPROCS(0))}
 	if got := in.signs(now, Load{Reading: 3 * time.Second, Answering: 5 * time.Second, Unsent: 2}); got != want {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}

@@ -94,7 +94,7 @@ func (g *gateway) observe() {
 	some, all := g.view.ShardsRefuse(g.Elapsed())
 	g.controller.Observe(g.Elapsed(), admission.Signs{
 		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory, Line: max(g.lineUntil-g.Elapsed(), 0),
-		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(), Shards: g.view.ShardsWait(), InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Cores: g.m.cpu.capacity, Processor: g.takeProcessor(),
+		ShardsRefuse: some, Flooded: all, Backlog: g.view.CatchingUp(), Paused: g.view.Chain.Paused(), Shards: g.view.ShardsWait(), InFlight: g.inFlight - g.dispatcher.Joiners(), Finished: g.written, Cores: g.m.cpu.capacity, Processor: g.takeProcessor(),
 	})
 	g.view.Full.Store(g.controller.InSurge())
 	g.view.Crowded.Store(g.controller.Crowded())
