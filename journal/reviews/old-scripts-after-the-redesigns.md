@@ -14,6 +14,16 @@ Of the 75 that concern the ledger, stopped networks, money, answers, hangs and t
 | `hung-record-blocks-a-go-spend` | A spend to be certified beside a saved round that cannot be read | It [ends *unknown*](../waiting-for-the-saved-round.md) in time, with nothing sent | That entry's tests |
 | `recover-forks-on-three-old-locks` | A spend to be certified behind its cut | It [did not run](the-last-check.md) on the seventh release either | `TestARecoveryWithNoHolderLeftNeedsFiveIntactSeats` |
 
+## Scripts that needed a small change
+
+Each is right once changed.
+
+| Script | Change |
+|---|---|
+| `split-never-ends-over-a-long-link` | A moved replica's folder is now a learner's |
+| `interrupted-recover-shuts-out-a-serving-shard` | It kills the command once that has stored its receipt, as there is no `pending` folder |
+| `stray-spends-object-hangs-recovery` | It waits 90 s for its set-up, as [before](the-last-check.md) |
+
 ## The test of a false cut
 
 It had required every spend that was not refused to be bound after the recovery, and was eased to pass over one that came after the false round. The first rule was wrong: that spend is in no round, and *unknown* promises nothing. But the eased test only assumed that. It now counts the leaves at the end, which would be one too many if a round had taken that spend and the recovery had lost it. It also requires that a refused spend's state is free.
