@@ -79,11 +79,11 @@ If you read only five, read these:
 | Who leads a shard | One score of health, whatever the cause | A rule for each cause | [one-policy-for-the-lead](one-policy-for-the-lead.md), [failover](failover.md), [a-new-leaders-backlog](a-new-leaders-backlog.md) |
 | Admission at a shard | Go by how long work waits, and have gateways refuse the excess | An on-off threshold; refusing at the leader | [shard-floods](shard-floods.md), [slow-committee](slow-committee.md), [overload-on-two-cores](overload-on-two-cores.md), [overload-against-the-release](overload-against-the-release.md) |
 | The backlog after an outage | One state of catching up, with a fading allowance | Ending it after one calm second | [catching-up](catching-up.md) |
-| Admission at a gateway | Always a rate, and a window once something is late | A rate alone; a window alone | [capacity](capacity.md), [windows](windows.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md) |
+| Admission at a gateway | Always a rate, and a window once something is late | A rate alone; a window alone | [capacity](capacity.md), [windows](windows.md), [repeated-calls](repeated-calls.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md) |
 | A new gateway's usual load | Presume that what it is offered is usual, until it has answered as many | Being told by the old program; the network's rate | [a-new-gateways-load](a-new-gateways-load.md) |
 | Who is refused | The callers who cost most | A queue or a bucket for each caller | [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md) |
 | Polls of an accepted spend | They pass an overload, and a follower vouches for them | Receipts from clients; telling every gateway of every spend | [asking-again](asking-again.md), [accepted-questions](accepted-questions.md) |
-| A crowd of phones | Numbered tickets, at a second address if need be | Tickets that hold a time; a ticket in the Hello | [turns](turns.md), [turns-and-refusals](reviews/turns-and-refusals.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md) |
+| A crowd of phones | Numbered tickets, at a second address if need be | Tickets that hold a time; a ticket in the Hello | [turns](turns.md), [a-line-whose-pace-changes](a-line-whose-pace-changes.md), [turns-and-refusals](reviews/turns-and-refusals.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md) |
 | A round's burst of proofs | Send them oldest first, at a pace, and tell each phone when to expect its own | Either half alone | [pacing-proofs](pacing-proofs.md) |
 | Noticing a full link | The quickest time from Key to Request, together with repeats | The shards' reply times; repeats alone | [full-link](full-link.md), [a-smaller-rule-for-a-full-link](a-smaller-rule-for-a-full-link.md) |
 
@@ -140,7 +140,7 @@ These entries time the code of their day. [Performance](../docs/reference/perfor
 | Subject | Entries |
 |---|---|
 | Many machines | [where-the-time-goes](where-the-time-goes.md), [the-target-on-many-machines](the-target-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md) |
-| One machine | [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md) |
+| One machine | [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [no-slower-than-the-release](no-slower-than-the-release.md) |
 | A gateway's cost | [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md) |
 | Replicas' and certifiers' cost | [replica-cycles](replica-cycles.md), [what-replicas-and-seats-cost](what-replicas-and-seats-cost.md), [cheaper-replicas-and-seats](reviews/cheaper-replicas-and-seats.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md) |
 | A spend's whole cost | [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md) |
