@@ -141,3 +141,22 @@ The run was of dca3d364, once for each rate, on 76 machines with 368 cores for n
 **The rate grows with the cores.** The earlier layout's 188 server cores carried 300,000, and these 264 carried 450,000: about 1,600 and 1,700 a core.
 
 **The archive was down, by our mistake.** We took it that generated leaves are not archived. They are, as bases of 72 B a leaf, which made 35 GB for a server with about 20. Bases stopped at a quarter of the subtrees, and no round was archived after that. We lost the server's log, so the full disk is inferred. The third question is thus unanswered. What the run shows instead is that an outage of the archive under load stops nothing, while the seats' disks last. It may also explain why the last case was the worst: the seats then held 35 million spends, and one's syncs took 500 ms. The hosts were worse then too.
+
+## Fifth run: one gateway's share of an on-sale
+
+On one machine, a link's limit is a rule that we wrote, and `bench` fights the servers for the same kernel. It also cannot play 40,000 phones a second. So:
+
+1. With packets of at most 1,500 bytes on a real link, is a crowd of 3.3 times a gateway's share served completely and in order within 240 s, while terminals keep a p99 of 3.5 s?
+2. What do phones that do not wait for turns get?
+
+Twelve gateways must carry the sale, so one's share of the peak is 12,500 a second, and of the crowd 41,000 a second for a minute. That takes one gateway, one machine for the other servers, and six for the load.
+
+## Sixth run: the target, on the last code
+
+The third run's hosts were too bad to answer its questions, and the fourth had no archive. Since then, steps run ahead of the marks, a new leader resends what it inherits, and a new gateway presumes that its load is usual. None of that has met real distance at the peak. In the fourth run's layout, with two billion leaves and two spares:
+
+1. Do 150,000 a second keep a p99 of 1.35 s over five minutes, and 1.6 s with four in five from phones?
+2. Does the loss of a site with two seats refuse nothing, with 99.9% within 3 s?
+3. Does a switch of program refuse nothing? Is a destroyed machine's replica repaired unattended, with nothing refused?
+4. Was it the archive's outage that held the fourth run to 450,000 a second?
+5. On a second network of 40M leaves, does one S3 server keep up with 150,000 a second, and what does it cost?
