@@ -214,16 +214,18 @@ func (s *slice) replace(late ballot.Seats) int {
 	return reserves.Len()
 }
 
-// bypassForwarders is for a slice whose reserves are about to be called. A late seat that depends on a
-// neighbour may be blameless, so it is sent the parts itself, and that neighbour forwards nothing for a while.
+// bypassForwarders is for a slice whose reserves are about to be called. A seat that depends on a neighbour is sent the parts itself if
+// either is late, as they may have died with that neighbour. If it is late it may be blameless, and that neighbour forwards nothing for a while.
 func (s *slice) bypassForwarders() {
 	for _, r := range s.outbox.audience() {
-		if r.neighbour != "" && s.staff.late.Has(r.neighbourSeat) {
-			s.staff.bypassed.Add(r.neighbourSeat)
+		if r.neighbour == "" || !s.staff.late.Has(r.seat) && !s.staff.late.Has(r.neighbourSeat) {
+			continue
+		}
+		if s.staff.bypassed.Add(r.neighbourSeat); s.staff.late.Has(r.neighbourSeat) {
 			s.p.staffing.rota.barForwarding(r.seat, r.neighbourSeat, s.p.env.Elapsed())
-			if s.reached[r.neighbourSeat] < len(s.steps) {
-				s.p.resendParts(r.neighbourSeat, s.outbox.sentFrom(uint8(s.reached[r.neighbourSeat])))
-			}
+		}
+		if s.reached[r.neighbourSeat] < len(s.steps) {
+			s.p.resendParts(r.neighbourSeat, s.outbox.sentFrom(uint8(s.reached[r.neighbourSeat])))
 		}
 	}
 }
