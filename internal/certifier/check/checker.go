@@ -203,16 +203,27 @@ func (c *Checker) tick() {
 	c.pump()
 }
 
-// pump starts jobs while there are workers, giving the shards turns. Parts go
-// before signatures, since a closed round is waiting for them.
+// pump starts jobs while there are workers. Parts, and the signatures that they wait for, go before any
+// shard's other signatures. A seat that is behind would else keep a round waiting for the next one's work.
 func (c *Checker) pump() {
+	c.inTurns(func(s *shard) bool {
+		return c.startPart(s) || len(s.queue) > 0 && s.waitsFor(s.queue[0].index) && c.startBatch(s, true)
+	})
+	whole := c.hasBatch()
+	c.inTurns(func(s *shard) bool {
+		started := c.startBatch(s, whole)
+		whole = whole && (!started || c.hasBatch())
+		return started
+	})
+}
+
+// inTurns gives the shards turns to start a job, until none does or no worker is free.
+func (c *Checker) inTurns(start func(*shard) bool) {
 	workers := cmp.Or(c.cfg.Workers, min(max(parallel.Cores()-1, 1), maxWorkers))
-	for idle, whole := 0, c.hasBatch(); idle < len(c.shards) && c.running < workers; {
+	for idle := 0; idle < len(c.shards) && c.running < workers; {
 		c.turn = (c.turn + 1) % len(c.shards)
-		s := c.shards[c.turn]
-		started := c.startPart(s) || c.startBatch(s, whole)
-		if started {
-			idle, whole = 0, c.hasBatch()
+		if start(c.shards[c.turn]) {
+			idle = 0
 		} else {
 			idle++
 		}
