@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -87,5 +88,31 @@ func TestAnEarlyStepTakesUnmarkedEntriesAndIsOfferedOnceTheyAreMarked(t *testing
 	}
 	if early < 6 {
 		t.Errorf("of %d steps with unmarked entries, %d were offered before their slice's last", len(unmarked), early)
+	}
+}
+
+// Both reserves only make up for the forwarders, so the slice needs both neighbours too.
+func TestSeatsWhoseForwardersFreezeAreSentWhatTheyMissed(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < time.Second; after += 200 * time.Millisecond { // in each part of a round
+		b := newBusyShard(t, 0)
+		b.Roster = b.Roster.Next()
+		for i, node := range b.Roster.Nodes {
+			if b.Roster.Nodes[i].Site = "near"; node.Role == roster.Certifier {
+				b.Roster.Nodes[i].Site = "far-" + strconv.Itoa(node.Index/2)
+			}
+		}
+		forwarders := map[string]bool{}
+		b.load(2 * time.Second)
+		b.meddle = func(p *simloop.Packet) {
+			if _, ok := p.Message.(*wire.Forwarded); ok {
+				forwarders[p.From.Name] = true
+			}
+		}
+		if b.load(time.Second + after); len(forwarders) != 2 {
+			t.Fatalf("the forwarders are %v", forwarders)
+		}
+		b.meddle = func(p *simloop.Packet) { p.Drop = forwarders[p.From.Name] || forwarders[p.To.Name] }
+		b.noneMissesARound()
 	}
 }
