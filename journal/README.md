@@ -76,7 +76,7 @@ If you read only five, read these:
 
 | Decision | What won | What lost | Entries |
 |---|---|---|---|
-| Who leads a shard | One score of health, whatever the cause | A rule for each cause | [one-policy-for-the-lead](one-policy-for-the-lead.md), [failover](failover.md), [a-new-leaders-backlog](a-new-leaders-backlog.md) |
+| Who leads a shard | One score of health, whatever the cause | A rule for each cause | [one-policy-for-the-lead](one-policy-for-the-lead.md), [failover](failover.md), [a-new-leaders-backlog](a-new-leaders-backlog.md), [no-outage-in-a-surge](no-outage-in-a-surge.md) |
 | Admission at a shard | Go by how long work waits, and have gateways refuse the excess | An on-off threshold; refusing at the leader | [shard-floods](shard-floods.md), [slow-committee](slow-committee.md), [overload-on-two-cores](overload-on-two-cores.md), [overload-against-the-release](overload-against-the-release.md) |
 | The backlog after an outage | One state of catching up, with a fading allowance | Ending it after one calm second | [catching-up](catching-up.md) |
 | Admission at a gateway | Always a rate, and a window once something is late | A rate alone; a window alone | [capacity](capacity.md), [windows](windows.md), [repeated-calls](repeated-calls.md), [first-sends](first-sends.md), [hidden-queues](hidden-queues.md) |
