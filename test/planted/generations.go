@@ -18,7 +18,11 @@ func (b bug) bySeat(test string) bug { return b.by(seatFolder, test) }
 // These bugs let a quorum count an answer that its seat has forgotten. Their names start with the rule of
 // journal/certified-rosters.md that each takes away.
 func init() {
-	const mixGenerations = `g[seat] == generation && `
+	// Either edit alone is harmless: the tally would not try such a quorum, or its signatures would not verify.
+	mixGenerations := []string{
+		fenceFolder + "/generations.go", `g[seat] == generation && `, ``,
+		fenceFolder + "/proof.go", `tip.Link[:]...), generation)`, `tip.Link[:]...), 0)`,
+	}
 	bugs = append(bugs,
 		plant("g1-restored-number-is-used", membershipFile, `if !standing.Intact() {`, `if !standing.Intact() && stored.Since == 0 {`).
 			bySeat("TestARestoredSeatSignsNothingUntilTheChainHasAdmittedItAfresh"),
@@ -29,8 +33,8 @@ func init() {
 		plant("g1-displaced-seat-never-returns", rejoinFile, `if c.seat.displaced() &&`, `if false &&`).bySeat("TestASnapshotFromBeforeItsSeatChangedHandsJoinsAfresh"),
 		plant("g1-lost-roster-votes-go-unnoticed", seatFolder+"/stored.go", `state.Seat != nil &&`, `false &&`).bySeat("TestACertifierThatHasLostItsVotesOnTheRosterHasLostState"),
 
-		plant("g2-forgotten-note-counts", fenceFolder+"/generations.go", mixGenerations, ``).in(sim.ForgottenNotes),
-		plant("g2-forgotten-note-is-accepted", fenceFolder+"/generations.go", mixGenerations, ``).
+		plant("g2-forgotten-note-counts", mixGenerations...).in(sim.ForgottenNotes),
+		plant("g2-forgotten-note-is-accepted", mixGenerations...).
 			by("internal/consensus/shardlog", "TestAnAcceptedEntryOutlastsAWipedSeatAndARestoredFollower"),
 		plant("g2-forgotten-grant-counts", fenceFolder+"/candidacy.go", `seats := c.generations.`, `seats := new(Generations).`).by(fenceFolder, sinceCaughtUp),
 		plant("g2-grant-names-no-generation", fenceFolder+"/signed.go", `AppendUint64(b, generation)`, `AppendUint64(b, 0)`).

@@ -15,7 +15,7 @@ var restartBugs = []bug{
 		by("internal/sequencer", "TestARestartWaitsUntilFiveHonourIt"),
 	plant("restart-used-again", restartFile, `span.Term >= restart.At.Term`, `restart.At.Term == 0 || span.Position == restart.At`).in(sim.Restarts),
 	plant("restart-below-the-marks", "internal/ops/recovery/newlog/plan.go", `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
-	plant("lost-leaves-built-on", sequencerFolder+"/operator.go", `slices.ContainsFunc(blocks, s.operator.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),
+	plant("lost-leaves-built-on", sequencerFolder+"/operator.go", `slices.ContainsFunc(blocks, s.operator.LeavesLost)`, `slices.ContainsFunc(blocks[:0], s.operator.LeavesLost)`).in(sim.Restarts),
 	plant("rounds-in-flight-not-awaited", lookFile, `round >= *l.stoppedBy+flushRounds`, `true`).in(sim.Restarts),
 	plant("suspended-shard-marked", "internal/consensus/fence/registry.go", `if suspended {`, `if false {`).in(sim.Restarts),
 	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = above(s.recent, s.attempt.keeps[n.Index])`, ``).in(sim.Restarts),

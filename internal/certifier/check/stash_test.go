@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -209,6 +210,16 @@ func TestARepeatedDepositIsAnsweredAndNotStoredAgain(t *testing.T) {
 	r.wantHeld(0, 10)
 }
 
+// unpaddedSize leaves out the zeros that end a file, as damage to those changes nothing.
+func unpaddedSize(t *testing.T, f disk.File) int64 {
+	size, _ := f.Size()
+	data := make([]byte, size)
+	if n, err := f.ReadAt(data, 0); n < len(data) {
+		t.Fatal(err)
+	}
+	return int64(len(bytes.TrimRight(data, "\x00")))
+}
+
 // A power cut can tear a witness that its seat had not answered for. The seat then checks that step again, and attests it.
 func TestADamagedCopyOfAWitnessHidesNoOther(t *testing.T) {
 	for spoiled := range 2 {
@@ -221,8 +232,7 @@ func TestADamagedCopyOfAWitnessHidesNoOther(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		size, _ := f.Size()
-		if err := errors.Join(f.Truncate(size-1), f.Sync()); err != nil {
+		if err := errors.Join(f.Truncate(unpaddedSize(t, f)-1), f.Sync()); err != nil {
 			t.Fatal(err)
 		}
 		r.losePower()
@@ -238,7 +248,7 @@ func TestDamageToTheStashCostsOnlyWhatLiesBehindIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	size, _ := f.Size()
+	size := unpaddedSize(t, f)
 	if _, err := f.WriteAt(make([]byte, size/3), size-size/3); err != nil || f.Sync() != nil {
 		t.Fatal(err)
 	}

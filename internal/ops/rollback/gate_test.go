@@ -115,13 +115,18 @@ func newWorld(t *testing.T) *world {
 			w.chain.Idle()
 		}
 	}
-	for seat, key := range chaintest.NewKeys("second") {
+	w.seat("second")
+	w.wakings = map[string]uint64{}
+	return w
+}
+
+// seat gives the certifiers the keys of a label.
+func (w *world) seat(label string) {
+	for seat, key := range chaintest.NewKeys(label) {
 		name := roster.CertifierName(seat)
 		w.Keys[name] = key
 		w.Roster.Rekey(name, key.Public().(ed25519.PublicKey))
 	}
-	w.wakings = map[string]uint64{}
-	return w
 }
 
 func (w *world) latest(round int) wire.Latest {

@@ -75,6 +75,7 @@ func TestAQuorumStartSaysWhatItLacks(t *testing.T) {
 	w.wantStillHeld("an archive, and the network has none")
 
 	w = newWorld(t) // whose seats have voted for a first round, which only a silent node may have
+	w.seat("vouch") // the first committee, or their approvals would not count
 	w.approving, w.archive, w.Roster.Archive = fiveSeats, new(buckettest.Memory), "memory"
 	_, err := archive.Claim(t.Context(), w.archive, w.Network.ID)
 	w.check(err)
