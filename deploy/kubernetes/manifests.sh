@@ -16,7 +16,7 @@ fail() {
 setting() { jq -r ".$1 // empty" "$folder/config.json"; }
 port() { setting "$1" | sed 's/.*://'; }
 
-files=(config.json node.key network.json roster.json operator.json genesis.json genesis.share tls.crt tls.key tokens.json checkers.json cold-start.json moves.json admitted.json attest.key)
+files=(config.json node.key network.json roster.json chain.json operator.json genesis.json genesis.share tls.crt tls.key tokens.json checkers.json cold-start.json moves.json admitted.json attest.key)
 max_secret=$((1 << 20)) # of all its files together
 
 # A gateway reads tokens.json compressed too. A small one stays as it is, to be read with kubectl.
