@@ -78,4 +78,4 @@ A mark that two seats noted, and [every log replaced](reviews/vouched-entries.md
 
 `TestALeaderThatForgesItsOwnTermsEntriesLosesNoAcceptedSpend` was an expected failure. `shardlog/branches_test.go` plays each attack, the simulation's theme 124 plays the plain one on whole networks, and `test/planted/branches.go` takes each rule away.
 
-`test/model/branches_test.go` searches every execution of one term with five logs, two followers and a wiped seat: 38,451 states. Without any one of five rules it finds a loss. It leaves out generations, elections and the code.
+`test/model/branches_test.go` searches every execution of one term with five logs, two followers and a wiped seat: 38,451 states. Without any one of six rules it finds a loss. The sixth came later: [a retired key's grant names no mark](retired-keys-and-marks.md). It leaves out generations, elections and the code.

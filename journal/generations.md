@@ -26,7 +26,7 @@
 | Count no peer until three show its mark | A dead shard's last mark, on two seats, would keep the newcomer out for as long as that shard is down |
 | **Sign with it in memory, and stamp once it is stored** | Chosen. A crash before the stamp is one more wipe, which the proof covers. Only a stamped seat briefs |
 
-**A tie between two promises keeps the earlier generation (G5).** The design closes the number. The former self signed only in generations before the newcomer's, so holding the earliest shuts it out of the same ballots, and needs no new state. It makes promises a total order (`ballot.Promise`).
+**A tie between two promises keeps the earlier generation (G5).** The design closes the number. The former self signed only in generations before the newcomer's, so holding the earliest shuts it out of the same ballots, and needs no new state. It makes promises a total order (`ballot.Promise`). The model of rounds now has this rule in place of the design's.
 
 **A lock is taken on one peer's word, whoever endorsed it,** if its votes verify and it stands on a certified round. An endorsement that no present key signed is dropped. Waiting for three peers would have left out a lock that one honest peer has. A promise is taken on one peer's word if a present key opened it in a plausible term, and otherwise on three.
 

@@ -34,4 +34,4 @@ A lying replica and a *sitting* liar's grant can still replace a marked entry. S
 
 ## Evidence
 
-`shardlog/retired_keys_test.go` plays both attacks, and each reason to step down or stay. `test/planted/retired_keys.go` takes each rule away. No theme of the simulation plays the attack: themes 7, 19 and 107 replace seats under faults, and show only that shards go on.
+`shardlog/retired_keys_test.go` plays both attacks, and each reason to step down or stay. `test/planted/retired_keys.go` takes each rule away. `test/model` finds the loss if a retired key's grant counts, but has neither forged proofs nor the reasons to step down. No theme of the simulation plays the attack: themes 7, 19 and 107 replace seats under faults, and show only that shards go on.

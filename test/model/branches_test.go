@@ -17,6 +17,7 @@ const (
 	knowsItForgot rule = "a wiped seat heeds three peers' marks"
 	keepsOwnTerm  rule = "a follower drops nothing for its own term's leader"
 	needsATrace   rule = "a follower leaves a branch only on a trace"
+	presentKeys   rule = "a retired key's grant names no mark"
 
 	rivalsMarked = "two rivals are marked"
 	lostByAll    = "no follower holds a marked entry"
@@ -152,7 +153,7 @@ func (m *branches) restart(s branchState, seat int, visit func(branchState, step
 	}
 }
 
-// grants counts the seats whose grants name a mark of some kind.
+// grants counts the seats whose grants name a mark of some kind. The leader has one seat's retired key, which will name any.
 func (m *branches) grants(s *branchState, such func(tip) bool) (count int) {
 	for _, seat := range s.seats {
 		named := seat.noted
@@ -162,6 +163,9 @@ func (m *branches) grants(s *branchState, such func(tip) bool) (count int) {
 		if seat.briefed == [tips]uint8{} && such(named) {
 			count++
 		}
+	}
+	if m.without == presentKeys {
+		count++
 	}
 	return count
 }
@@ -187,6 +191,6 @@ func TestALeaderCannotUndoItsOwnTerm(t *testing.T) {
 	run(t, []trial{
 		{name: "every rule", search: of(&branches{})},
 		without(notesNoRival, lostEntry), without(grantsOwnMark, lostEntry), without(knowsItForgot, lostEntry),
-		without(keepsOwnTerm, lostByAll), without(needsATrace, lostByAll),
+		without(keepsOwnTerm, lostByAll), without(needsATrace, lostByAll), without(presentKeys, lostEntry),
 	})
 }

@@ -5,6 +5,8 @@ package model
 type generations struct {
 	world
 	last uint8 // one that admits no newcomer is one that a liar asked for
+	// keepsEarliest closes a tie as ballot.Promise does, by holding the earlier generation. Rival claims to a term have no such order.
+	keepsEarliest bool
 }
 
 // newest is the index in notes of the newest generation.
@@ -130,6 +132,8 @@ func (g *generations) merge(me, peer *process) {
 	}
 	me.raisePromise(peer.promise, peer.tie)
 	if me.promise == peer.promise && g.has(closesTies) {
-		me.tie |= peer.tie
+		if me.tie |= peer.tie; g.keepsEarliest {
+			me.tie &= -me.tie
+		}
 	}
 }

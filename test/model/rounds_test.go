@@ -20,7 +20,7 @@ var roundPhrases = phrases{
 }
 
 func newRounds(w world, ballots ...ballot) *rounds {
-	m := &rounds{generations: generations{world: w}, ballots: ballots}
+	m := &rounds{generations: generations{world: w, keepsEarliest: true}, ballots: ballots}
 	m.voting = voting{world: &m.world, values: 2}
 	for _, b := range ballots {
 		m.last, m.voting.numbers = max(m.last, b.era), max(m.voting.numbers, b.number)
