@@ -117,10 +117,11 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		work.OthersLate = r.term.othersLate
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
 		work.FallsShort = r.term.flow.FallsShort(now)
+		work.Ordinary = r.term.flow.Ordinary(now)
 		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
-			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: late || work.Unready})
+			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: late || work.Unready || r.gauges.Flooded(now)})
 		}
 	}
 	self, _ := r.env.Roster().Node(r.env.Name)

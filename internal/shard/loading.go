@@ -101,6 +101,7 @@ func (h loadHost) applied(round ledger.Applied) {
 		weight = max(weight, r.term.admitter.Applied())
 	}
 	r.gauges.NoteRound(weight, r.env.Network.RoundLength, r.env.Elapsed())
+	r.gauges.NoteOthers(round.Round.Block, len(round.Leaves))
 }
 
 // splitDue waits for the sequencer to know of the split. Until the split is certified

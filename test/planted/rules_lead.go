@@ -44,6 +44,7 @@ var leadRules = []bug{
 	without("lead-rest-overruled", policyFile, `f.Cost+by < certain ||`, `f.Cost+by < 0*certain ||`).under("sick-in-turn"),
 	without("lead-excuse-in-a-surge", policyFile, `|| now < p.surgeUntil`, ``).
 		by(policyFolder, "TestWhenALeaderYields"),
+	without("lead-no-excuse-in-a-surge-that-others-carry", pulseFile, `work.Ordinary = r.term.flow.Ordinary(now)`, ``).under("one-weak-leader-as-the-load-begins"),
 	without("lead-excuse-after-a-move", policyFile, `justMoved := `, `justMoved := false && `).
 		by(shardFolder, "TestAMoveThatDidNotHelpIsNotRepeated"),
 	without("lead-others-late", pulseFile, `work.OthersLate = r.term.othersLate`, ``).

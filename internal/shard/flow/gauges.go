@@ -36,6 +36,7 @@ type Gauges struct {
 	lasting    float64        // its average over lastingRounds
 	busyRounds int            // in a row, with more than a light load
 	applied    []appliedRound // the newest first
+	others     others
 	surge      surge
 	floodedAt  time.Duration // the shard's leader last refused spends; 0 if it has not
 	seats      [proof.CommitteeSize]roundTrip

@@ -12,6 +12,7 @@
 //     its successor has long been unready.
 //   - Leading makes a replica slower, so slowness is excused in a surge of spends,
 //     and while the shard is catching up after an outage, unless it came before that.
+//     A surge that the other shards keep up with is no excuse.
 //   - It is also excused after a move, until the new leader has once kept up.
 //     If it never does, the move did not help, and another would not.
 //
@@ -99,6 +100,7 @@ type tenure struct {
 	catchingUp  bool // at the last pulse
 	surgeUntil  time.Duration
 	sharedUntil time.Duration // its lateness may be left over from a cause that other shards had too
+	othersUntil time.Duration // other shards have been late too lately to show that the load can be carried
 	wellSince   time.Duration // the preferred replica could have led, and no work was late
 }
 
@@ -184,6 +186,8 @@ type Work struct {
 	Light   bool // it is offered too little for that to be why it is slow, unless another leader was slow too
 	// OthersLate says that most other shards are late, so no leader of this one would do better.
 	OthersLate bool
+	// Ordinary says that it is offered no more than the other shards get through.
+	Ordinary bool
 	// Excuse is the wait that an outage explains, while the shard is catching up.
 	Excuse time.Duration
 	// FallsShort says that it is not working off that backlog, so the outage is not why it is slow.
@@ -201,6 +205,12 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 	moved := len(p.able(now, func(f follower) bool { return f.Resting })) > 0
 	if w.Surge && (!w.Light || moved) {
 		p.surgeUntil = now + surgeMemory
+	}
+	if w.OthersLate {
+		p.othersUntil = now + surgeMemory
+	}
+	if w.Ordinary && now >= p.othersUntil && p.late == latePulses && !moved { // other leaders keep up with the same rise
+		p.surgeUntil = 0
 	}
 	justMoved := p.proven < provenPulses && moved
 	by, certain := margin, cost.total()-cost.doubt

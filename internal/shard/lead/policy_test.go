@@ -102,12 +102,16 @@ func TestWhenALeaderYields(t *testing.T) {
 		"a follower is slower":       {steps{secondCosts(200 * ms)}, Work{Late: true}, WorkLate, []int{1}, late},
 		"a follower has a neighbour": {steps{neighbours(0, 0, 1)}, Work{Late: true}, WorkLate, []int{1}, late},
 
-		"late, and all are as slow":     {steps{slow, secondCosts(600 * ms), func(l *leading) { l.followers[0].Cost = 600 * ms }}, Work{Late: true}, Stay, nil, 0},
-		"late in a surge":               {steps{keepsUp}, Work{Late: true, Surge: true}, Stay, nil, 0},
-		"slower in a surge":             {steps{keepsUp, slow}, Work{Surge: true}, Stay, nil, 0},
-		"far slower in a surge":         {steps{is(Condition{Delay: 2 * time.Second})}, Work{Surge: true}, Slower, both, soon},
-		"still late well after a surge": {steps{surges}, Work{Late: true}, WorkLate, both, surgeMemory},
-		"late ever since a move":        {steps{oneRests}, Work{Late: true}, Stay, nil, 0},
+		"late, and all are as slow":         {steps{slow, secondCosts(600 * ms), func(l *leading) { l.followers[0].Cost = 600 * ms }}, Work{Late: true}, Stay, nil, 0},
+		"late in a surge":                   {steps{keepsUp}, Work{Late: true, Surge: true}, Stay, nil, 0},
+		"slower in a surge":                 {steps{keepsUp, slow}, Work{Surge: true}, Stay, nil, 0},
+		"far slower in a surge":             {steps{is(Condition{Delay: 2 * time.Second})}, Work{Surge: true}, Slower, both, soon},
+		"still late well after a surge":     {steps{surges}, Work{Late: true}, WorkLate, both, surgeMemory},
+		"late in a surge that others carry": {steps{surges}, Work{Late: true, Surge: true, Ordinary: true}, WorkLate, both, late},
+		"and they have just been late":      {steps{surges, othersAreLate}, Work{Late: true, Surge: true, Ordinary: true}, WorkLate, both, surgeMemory},
+		"and another has had a try":         {steps{oneRests, keepsUp}, Work{Late: true, Surge: true, Ordinary: true}, Stay, nil, 0},
+		"and it is only slower":             {steps{keepsUp, slow}, Work{Surge: true, Ordinary: true}, Stay, nil, 0},
+		"late ever since a move":            {steps{oneRests}, Work{Late: true}, Stay, nil, 0},
 		"late ever since, with no better follower": {steps{oneRests, func(l *leading) {
 			l.followers[0].Cost, l.followers[1].Cost = time.Second, time.Second
 			l.run(Work{Late: true}, 2*time.Second)

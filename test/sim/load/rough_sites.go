@@ -15,6 +15,7 @@ var fullSize = Layout{Shards: 8, Gateways: 8, ReplicaCores: 2, GatewayCores: 4, 
 
 var roughScenarios = []Scenario{
 	{Name: "four-rough-sites", layout: fullSize, play: stayRough},
+	{Name: "one-weak-leader-as-the-load-begins", layout: fourSites, play: weakLeaderAtTheStart},
 }
 
 // roughen gives links and seats the speed of that run's, and machines their pauses. Reserves are then called about as often as there.
@@ -56,4 +57,16 @@ func stayRough(r *run) {
 	r.warmUp(traffic{spends: peak})
 	r.Run(8 * second)
 	r.wait("rough", 20*second).allCertified().p99(1600 * ms)
+}
+
+// weakLeaderAtTheStart leaves one leader too few cores for a load that no shard has carried yet.
+func weakLeaderAtTheStart(r *run) {
+	r.Roster = sim.InFourSites(r.Roster)
+	r.watchSite("")
+	r.Run(2*second + r.between(0, second))
+	r.leaders[0].setCores(0.35)
+	r.offered = traffic{spends: 80_000}
+	load := r.wait("load", 12*second).nothingLost().moves(1)
+	load.name = "7 s later"
+	load.after(7 * second).allCertified().p99(1350 * ms)
 }
