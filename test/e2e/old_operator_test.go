@@ -104,3 +104,26 @@ func TestAnOldCopyThatRotatesBringsBackNoRevokedTokenUnlessItIsAsked(t *testing.
 		f.awaitTokens(t, first, second)
 	})
 }
+
+// The copy drops a maker that it has not heard of, and the operator adds that again.
+func TestAnOldCopyThatDropsAMakerBringsBackNoRevokedDevice(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.deploy()
+		putBack, keyFile := f.copyOperator(), f.Path("maker.key")
+		key := f.ask(exitDone, "keygen", "--out", keyFile).text("public_key")
+		mint := func(device string) string {
+			return f.ask(exitDone, "maker", "mint", "--network", f.File(), "--key", keyFile, device).text("token")
+		}
+		f.operate(exitDone, "maker", "add", "acme", key)
+		f.operate(exitDone, "maker", "revoke", "acme", "stolen")
+		putBack()
+		f.operate(exitDone, "token", "publish")
+		f.Await("the maker to be dropped", func() bool { return !f.honours(0, mint("honest")) && !f.honours(1, mint("honest")) })
+		f.operate(exitDone, "maker", "add", "acme", key)
+		f.awaitTokens(t, mint("honest"), mint("stolen"))
+
+		f.operate(exitDone, "maker", "revoke", "acme", "stolen", "--undo")
+		f.Await("the device to be admitted again", func() bool { return f.honours(0, mint("stolen")) })
+	})
+}

@@ -31,10 +31,23 @@ func (c Counts) RevokedSince(other Counts) (grants []access.Grant) {
 	return grants
 }
 
-// follow counts one more for each grant whose standing differs in a file that lists these. Those of earlier are looked for too.
-func (c Counts) follow(listed, earlier map[access.Grant]bool) {
-	for _, g := range slices.Concat(slices.Collect(maps.Keys(c)), slices.Collect(maps.Keys(listed)), slices.Collect(maps.Keys(earlier))) {
-		if revoked := listed[g] == g.IsDevice(); revoked != (c[g]%2 == 1) {
+// UnknownTo lists the revoked grants that a folder's own edition, which may be nil, has not acted on. That
+// includes a device whose maker its file lacks: the folder may add that maker again, and knows nothing of the device.
+func (c Counts) UnknownTo(own *Edition) (grants []access.Grant) {
+	for g, count := range c {
+		if count%2 == 1 && (own == nil || count > own.Counts[g] || g.IsDevice() && !own.listed[g]) {
+			grants = append(grants, g)
+		}
+	}
+	return grants
+}
+
+// follow counts one more for each grant whose standing differs in a file that lists these. Only
+// a folder whose own edition listed a device can restore it. The grants of the last edition are looked for too.
+func (c Counts) follow(listed, own, last map[access.Grant]bool) {
+	for _, g := range slices.Concat(slices.Collect(maps.Keys(c)), slices.Collect(maps.Keys(listed)), slices.Collect(maps.Keys(own)), slices.Collect(maps.Keys(last))) {
+		unheardOf := g.IsDevice() && !listed[g] && !own[g]
+		if revoked := listed[g] == g.IsDevice(); revoked != (c[g]%2 == 1) && !unheardOf {
 			c[g]++
 		}
 	}
@@ -55,19 +68,22 @@ func (h History) Equal(other History) bool {
 	return maps.Equal(h.Counts, other.Counts) && h.Since == other.Since && slices.Equal(h.Unheard, other.Unheard)
 }
 
-// CountsFor returns the counts of an edition with a file, which follows some editions and every revocation that is known.
-func CountsFor(file []byte, known Counts, follows ...*Edition) (Counts, error) {
+// CountsFor returns the counts of an edition with a file, which follows its folder's own, the last of any folder, and every revocation that is known.
+func CountsFor(file []byte, known Counts, own, last *Edition) (Counts, error) {
 	listed, err := access.ListedGrants(file)
 	if err != nil {
 		return nil, err
 	}
-	counts, earlier := Counts{}, map[access.Grant]bool{}
+	counts := Counts{}
 	counts.Raise(known)
-	for _, e := range follows {
-		if e != nil {
-			maps.Copy(earlier, e.listed)
-		}
-	}
-	counts.follow(listed, earlier)
+	counts.follow(listed, own.grants(), last.grants())
 	return counts, nil
+}
+
+// grants returns those that the edition's file lists. It is nil for nil.
+func (e *Edition) grants() map[access.Grant]bool {
+	if e == nil {
+		return nil
+	}
+	return e.listed
 }

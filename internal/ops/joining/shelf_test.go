@@ -54,7 +54,7 @@ func (s *signer) after(last *Edition, file []byte, unheard ...string) *Edition {
 	if last != nil {
 		known = last.Counts
 	}
-	counts, err := CountsFor(file, known, last)
+	counts, err := CountsFor(file, known, last, last)
 	s.must(err)
 	e, err := SignTokens(s.folder, s.key, last.Stamp().Serial+1, file, History{Counts: counts, Unheard: unheard})
 	s.must(err)

@@ -177,11 +177,10 @@ func (e *editions) sign() (*joining.Edition, error) {
 
 // revocations returns the highest counts that it has heard of, and the grants that the folder did not know to be revoked.
 func (e *editions) revocations() (known joining.Counts, unknown []access.Grant) {
-	own, known := joining.Counts{}, joining.Counts{}
+	known = joining.Counts{}
 	if e.own != nil {
-		own = e.own.Counts
+		known.Raise(e.own.Counts)
 	}
-	known.Raise(own)
 	for _, theirs := range e.others {
 		if theirs.Operator == e.folder.OperatorKey {
 			known.Raise(theirs.Counts)
@@ -191,7 +190,7 @@ func (e *editions) revocations() (known joining.Counts, unknown []access.Grant) 
 			known[g] |= 1
 		}
 	}
-	return known, known.RevokedSince(own)
+	return known, known.UnknownTo(e.own)
 }
 
 // edition returns one that has a file less some grants, and says how many of those the file had. With no known counts, they begin again.
