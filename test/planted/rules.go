@@ -86,11 +86,12 @@ var admissionRules = []bug{
 		by(flowFolder, "TestGatewaysRefuseAFloodAndTheLeaderNone"),
 	without("shard-settling", bucketFile, `c.bucket.credit += float64(paid - weight)`, ``).
 		by(shardFolder, "TestForgeriesAndReplaysUseUpNoneOfTheRate"),
-	without("shard-share", shareFile, `s.parts = leader.Share(now)`, ``).under("shard-surge-10x"),
+	without("shard-share", shareFile, `s.parts = leader.Share(now)`, ``).under("shard-surge-2x"),
 	without("shard-crowd", flowFolder+"/catchup.go", `c.crowd.tooBig = true`, ``).by(flowFolder, "TestOnlyTheCrowdOfALongPauseLosesTheExcuse"),
 	without("dispatch-swamped-leader", shareFile, `r.Leader && r.unanswered`, `false && r.unanswered`).
 		by("internal/gateway/dispatch", "TestSlowLookupsAreAShortageOnceTheySwampTheLeader"),
-	without("shard-share-of-lookups", shareFile, `s.lookupTook > idleLookup && `, `false && `).under("shard-surge-with-reads"),
+	without("shard-share-of-lookups", shareFile, `s.lookupTook > idleLookup && `, `false && `).
+		by("internal/gateway/dispatch", "TestSlowLookupsAreRefusedInTheLeadersShare"),
 	without("shard-followers-told", loadFile, `if notice.Followers {`, `if false {`).by(shardFolder, "TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused"),
 	without("shard-late-screening-shed", arrivalsFile, `q.oldest(now) > flow.ScreeningLimit`, `now < 0`).
 		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
@@ -122,7 +123,7 @@ var gatewayRules = []bug{
 	without("gateway-memory", gatewayFile, `1 + (c.signs.Memory-0.75)/0.2`, `0`).
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
 	without("gateway-waste", gatewayFile, `wasteful && !c.waste.hasRoom(now)`, `false`).by(gatewayFolder, "TestWasteGivesWayToAShardsShortageOnlyWhileItLasts"),
-	without("gateway-spends-before-lookups", gatewayFile, `!c.lookups.hasRoom(now)`, `false`).under("lookup-flood"),
+	without("gateway-spends-before-lookups", gatewayFile, `!c.lookups.hasRoom(now)`, `false`).under("on-sale-in-four-sites"),
 	without("gateway-polls-yield-after-a-surge", gatewayFile, `c.calm < aftermathSigns &&`, `false &&`).under("on-sale-in-four-sites"),
 	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, `, `(`).by(gatewayFolder, "TestTheRoomIsSharedFairly"),
 	without("gateway-spares-the-light", gatewayFile, `if place.Light {`, `if false {`).under("gateway-heavy-caller"),

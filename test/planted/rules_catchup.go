@@ -16,10 +16,11 @@ var catchUpRules = []bug{
 	without("outage-of-a-split", pulseFile, `r.gauges.NoteOutage(round, round, now)`, ``).under("slower-split"),
 	without("outage-restarts-the-waits", catchUpFile, `c.silentAt = now`, ``).
 		by(flowFolder, "TestAWaitThroughALongSilenceOfTheSeatsDoesNotCount"),
-	without("outage-counts-twice", catchUpFile, `timesOutage*lasted`, `lasted`).under("committee-stands-still-near-peak"),
+	without("outage-counts-twice", catchUpFile, `timesOutage*lasted`, `lasted`).
+		by(flowFolder, "TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp"),
 	without("outage-keeps-the-window", catchUpFile, `c.window.stall()`, ``).
 		by(flowFolder, "TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp"),
-	without("outage-keeps-the-usual-rate", gaugesFile, `if !g.CatchingUp(now) {`, `{`).under("committee-stands-still-near-peak"),
+	without("outage-keeps-the-usual-rate", gaugesFile, `if !g.CatchingUp(now) {`, `{`).by(flowFolder, "TestTheSmallRoundsAroundAnOutageDoNotLowerTheUsualRate"),
 	without("catching-up-ends-early", catchUpFile, `up.excuse = 0`, ``).by(flowFolder, "TestCatchingUpLastsAsLongAsItsBacklog"),
 	without("catching-up-puts-off", bucketFile, ` || c.gauges.CatchingUp(now) && !c.gauges.Flooded(now)`, ``).under("slower-split"),
 	without("catching-up-takes-the-usual", admissionFile, `overUsual*c.demand.served.amount`, `0`).

@@ -170,6 +170,20 @@ func TestLateAndBunchedRoundsDoNotRaiseTheUsualRate(t *testing.T) {
 	}
 }
 
+func TestTheSmallRoundsAroundAnOutageDoNotLowerTheUsualRate(t *testing.T) {
+	for _, outage := range []bool{false, true} {
+		g := afterRounds(10_000, 10_000, 10_000)
+		if outage {
+			g.NoteOutage(2*time.Second, time.Second, 5*time.Second)
+		}
+		g.NoteRound(0, time.Second, 5*time.Second)
+		g.NoteRound(0, time.Second, 6*time.Second)
+		if kept := g.throughput == 10_000; kept != outage {
+			t.Errorf("with outage %v, the usual rate is %.0f", outage, g.throughput)
+		}
+	}
+}
+
 func TestAMildFloodIsRefusedOnceItHasOutlastedABurst(t *testing.T) {
 	c := busy()
 	if share, _ := offer(c, Load{Log: time.Second}, 15_000, 1, start, start+4*time.Second); share == 0 {

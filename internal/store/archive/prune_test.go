@@ -328,6 +328,19 @@ func (m mangling) Create(ctx context.Context, name string, data []byte) error {
 	return m.Deleter.Create(ctx, name, data)
 }
 
+// onlyPacking fails a test if a loose run is written again. A prune that had died after deleting it would have lost it.
+type onlyPacking struct {
+	bucket.Deleter
+	t *testing.T
+}
+
+func (o onlyPacking) Create(ctx context.Context, name string, data []byte) error {
+	if slices.Contains(PrunedFolders, strings.Split(name, "/")[0]) && path.Base(name) != packName {
+		o.t.Errorf("%s had to be written again", name)
+	}
+	return o.Deleter.Create(ctx, name, data)
+}
+
 func TestNothingIsDeletedThatWasNotReadBackFromItsPack(t *testing.T) {
 	r := newAged(t)
 	restore := r.memory.Snapshot()
@@ -336,7 +349,7 @@ func TestNothingIsDeletedThatWasNotReadBackFromItsPack(t *testing.T) {
 		func([]byte) []byte { return nil }, func(data []byte) []byte { return data[:0] }, func(data []byte) []byte { return data[:len(data)/2] },
 	} {
 		restore()
-		if pruned, err := r.prune(mangling{r.memory, packName, harm}, false); err != nil || len(pruned.Problems) != 5 {
+		if pruned, err := r.prune(onlyPacking{mangling{r.memory, packName, harm}, t}, false); err != nil || len(pruned.Problems) != 5 {
 			t.Fatal(pruned.Problems, err)
 		}
 		r.open(r.memory)
