@@ -16,9 +16,9 @@ func (g *Gateway) newRoom() *turns.Room {
 	if secret == nil {
 		secret = []byte(rand.Text())
 	}
-	return turns.New(secret, func() (now, usual float64) {
+	return turns.New(secret, func() (now, usual float64, jammed bool) {
 		room := g.intake.Room()
-		return room.Pace, room.Usual
+		return room.Pace, room.Usual, room.Jammed
 	})
 }
 

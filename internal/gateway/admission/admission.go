@@ -152,7 +152,7 @@ func New(config Config) *Controller {
 	config.Round, config.Capacity = max(config.Round, time.Second), cmp.Or(config.Capacity, math.Inf(1))
 	c := &Controller{config: config, served: aftermathSigns, calm: aftermathSigns, capacity: capacity{cores: 1}, link: newLink()}
 	c.waste, c.lookups = newLeftover(wasteBurst), newLeftover(config.Round/4)
-	c.rate.rate, c.line = c.limit(headroom), line{Room: Room{minRate, minRate}, idle: aftermathSigns}
+	c.rate.rate, c.line = c.limit(headroom), line{Room: Room{Pace: minRate, Usual: minRate}, idle: aftermathSigns}
 	return c
 }
 
@@ -209,7 +209,9 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	}
 	c.window.observe(now, c.config.Round, min(c.calm, c.line.idle), c.capacity.queued(), &c.usual, s)
 	c.link.observe(now, interval, s)
-	pressed := s.SocketBehind || c.newcomersFullness(now) > 0.5 || c.link.queuedFor >= samples/2
+	choked := s.SocketBehind || c.link.queuedFor >= samples/2
+	c.line.notePackets(choked || c.link.limited())
+	pressed := choked || c.newcomersFullness(now) > 0.5
 	c.line.observe(min(c.limit(1), c.link.called.rate), c.capacity.lately(interval), c.window.free(), pressed, interval)
 	c.waste.observe(now, c.Full(now) || s.ShardsRefuse, 0, interval)
 	spendsShort := c.fullness(now) > 1 || c.window.size > 0 && c.window.late()

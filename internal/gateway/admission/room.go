@@ -11,6 +11,8 @@ type Room struct {
 	Pace float64
 	// Usual is what that comes to over some seconds. It is never zero.
 	Usual float64
+	// Jammed is whether more packets have been coming than the link or the socket passes.
+	Jammed bool
 }
 
 // line sets the pace for phones that can wait: the capacity, less what others use. As they lose
@@ -21,6 +23,7 @@ type line struct {
 	idle             int     // signs since a phone came for its turn
 	ceiling          float64
 	peak             float64 // of called, lately. Giving way lowers called itself, so cuts that followed it would feed on each other
+	chokedFor        int     // signs for which the link or the socket has been full
 	calm, pressedFor int     // signs since that was cut, and for which it has given way
 }
 
@@ -43,17 +46,31 @@ const (
 	stallSigns = samples / 4
 )
 
+// notePackets takes whether the link or the socket is full, which is a jam once it has lasted longer than a burst of proofs.
+func (l *line) notePackets(choked bool) {
+	if l.chokedFor++; !choked {
+		l.chokedFor = 0
+	}
+	l.Jammed = l.chokedFor >= samples/2
+}
+
 // observe takes the capacity, the work that was lately done in a second, the room in the window, and whether to give way.
 func (l *line) observe(capacity, lately, free float64, pressed bool, interval time.Duration) {
 	l.called.observe(interval, samples)
 	l.others.observe(interval, samples)
-	l.peak = max(l.peak*(1-1.0/peakSigns), l.called.rate)
+	if !l.Jammed {
+		l.peak *= 1 - 1.0/peakSigns
+	}
+	l.peak = max(l.peak, l.called.rate)
 	l.idle, l.calm = l.idle+1, l.calm+1
 	// A calm at a lower pace shows nothing of this one. Those who were called by HTTPS count among the others.
 	if l.called.rate+l.others.rate > lineUsed*l.ceiling {
 		l.ceiling *= 1 + lineRise*float64(l.calm)/samples/samples
 	}
 	least := lineShare * min(capacity, lately)
+	if l.Jammed { // giving way lessens no knocks, and a share of the work that it leaves would shrink to nothing
+		least = max(least, min(lineShare*min(capacity, l.peak), free/lineFill.Seconds()))
+	}
 	switch {
 	case l.idle >= aftermathSigns:
 		l.ceiling = math.Inf(1)

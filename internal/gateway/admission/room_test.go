@@ -44,3 +44,19 @@ func TestALinesCeilingRisesOnlyWhileItIsUsed(t *testing.T) {
 		t.Errorf("with a crowd, the pace is back to only %.0f", l.Pace)
 	}
 }
+
+func TestALineThatGivesWayToAJamKeepsAQuarterOfItsPace(t *testing.T) {
+	l := busyLine()
+	l.call(60, 4000, func(sign int) bool {
+		if l.notePackets(true); l.Jammed != (sign+1 >= samples/2) {
+			t.Fatalf("after %d signs of a full socket, Jammed is %v", sign+1, l.Jammed)
+		}
+		return true
+	})
+	if l.Pace < 900 || l.Pace > 1000 {
+		t.Errorf("a minute's jam has left %.0f of 4,000", l.Pace)
+	}
+	if l.notePackets(false); l.Jammed {
+		t.Error("the jam has outlasted the full socket")
+	}
+}

@@ -46,7 +46,7 @@ type rig struct{ *reader }
 func newRig() rig {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	backend := giant{certificate: &tls.Certificate{Certificate: [][]byte{make([]byte, 3000)}, PrivateKey: key}}
-	s := New(nil, backend, turns.New(nil, func() (now, usual float64) { return 1, 1 }), &proof.Network{RoundLength: time.Second}, slog.New(slog.DiscardHandler))
+	s := New(nil, backend, turns.New(nil, func() (now, usual float64, jammed bool) { return 1, 1, false }), &proof.Network{RoundLength: time.Second}, slog.New(slog.DiscardHandler))
 	s.keepHouse(time.Now())
 	return rig{newReader(s)}
 }

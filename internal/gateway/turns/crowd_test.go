@@ -33,6 +33,8 @@ type sale struct {
 	stated   float64                      // what the gateway takes its capacity to be at first, in capacities
 	rush     time.Duration                // for which phones come
 	limit    func(second float64) float64 // on the pace, in capacities
+	link     float64                      // the packets a second that reach the gateway, in capacities
+	offered  float64                      // to that link, over about the last second
 	stalled  bool
 	down     bool
 	usual    float64
@@ -55,7 +57,7 @@ type phone struct {
 var epoch = time.Unix(1_800_000_000, 0)
 
 func newSale(stated float64) *sale {
-	s := &sale{random: rand.New(rand.NewPCG(1, 2)), later: map[time.Duration][]func(){}, stated: stated, loss: 0.01}
+	s := &sale{random: rand.New(rand.NewPCG(1, 2)), later: map[time.Duration][]func(){}, stated: stated, loss: 0.01, link: math.Inf(1)}
 	s.rush, s.limit, s.knocks = time.Minute, func(float64) float64 { return math.Inf(1) }, map[time.Duration]int{}
 	s.restart()
 	return s
@@ -64,13 +66,21 @@ func newSale(stated float64) *sale {
 func (s *sale) restart() {
 	s.usual = s.stated * capacity
 	for old := s.room; s.room == old || old != nil && s.room.line.run == old.line.run; {
-		s.room = New([]byte("secret"), func() (now, usual float64) { return s.pace(), s.usual })
+		s.room = New([]byte("secret"), func() (now, usual float64, jammed bool) { return s.pace(), s.usual, s.linkIsFull() })
 	}
 }
 
 func (s *sale) pace() float64 {
 	return min(max(3.7*capacity-float64(len(s.inFlight)), 0)/1.5, s.limit(s.now.Seconds())*capacity)
 }
+
+// arrives sends a packet towards the gateway.
+func (s *sale) arrives() bool {
+	s.offered++
+	return !s.linkIsFull() || s.random.Float64() < s.link*capacity/s.offered
+}
+
+func (s *sale) linkIsFull() bool { return s.offered > s.link*capacity }
 
 func (s *sale) after(d time.Duration, do func()) {
 	at := (s.now + d + step).Truncate(step)
@@ -100,7 +110,7 @@ func (s *sale) knock(p *phone) {
 		p.knocksLeft--
 	}
 	var reply datagram.Summons
-	if m, _ := datagram.Parse(datagram.NewKnock(datagram.ID{}, p.ticket, 10*time.Minute)); !s.down && s.random.Float64() >= s.loss {
+	if m, _ := datagram.Parse(datagram.NewKnock(datagram.ID{}, p.ticket, 10*time.Minute)); !s.down && s.random.Float64() >= s.loss && s.arrives() {
 		reply = s.room.Knock(epoch.Add(s.now), m)
 	}
 	if reply.Call == 0 || s.random.Float64() < s.loss {
@@ -124,6 +134,10 @@ func (s *sale) newID() (id datagram.ID) {
 }
 
 func (s *sale) spend(p *phone) {
+	if !s.arrives() {
+		s.after(time.Second/2, func() { s.spend(p) })
+		return
+	}
 	if id := s.newID(); s.down || !s.room.Admits(epoch.Add(s.now), id, p.ticket) || !s.room.Enter(id) {
 		s.after(time.Second, func() { s.knock(p) })
 		return
@@ -137,6 +151,7 @@ func (s *sale) run() {
 			do()
 		}
 		delete(s.later, s.now)
+		s.offered *= 1 - step.Seconds()
 		s.mostInFlight = max(s.mostInFlight, len(s.inFlight))
 		for range int(capacity * step.Seconds()) {
 			if !s.stalled && len(s.inFlight) > 0 && s.now-s.inFlight[0].sent >= leastWait {
@@ -239,6 +254,35 @@ func TestALineWhosePaceChangesLeavesNoGapAndNoStormOfKnocks(t *testing.T) {
 			got := s.outcome()
 			t.Log(got)
 			if got.unserved > 0 || got.used < c.worst.used || got.outOfOrder > c.worst.outOfOrder || got.storm > c.worst.storm {
+				t.Errorf("want at worst %v", c.worst)
+			}
+		})
+	}
+}
+
+func TestKnocksDoNotKeepALinkFull(t *testing.T) {
+	for _, c := range []struct {
+		link, pace float64 // the second while the link is full
+		worst      outcome
+	}{
+		{10, 0.05, outcome{used: 0.95, knocks: 5}},
+		{6.4, 0.25, outcome{used: 0.9, knocks: 4}},
+		{6.4, 0.05, outcome{used: 0.9, knocks: 4}},
+		{4, 0.25, outcome{used: 0.7, knocks: 7}},
+	} {
+		t.Run(fmt.Sprintf("%v C, and a pace of %v C", c.link, c.pace), func(t *testing.T) {
+			t.Parallel()
+			s := newSale(1)
+			s.link, s.limit = c.link, func(float64) float64 {
+				if s.linkIsFull() {
+					return c.pace
+				}
+				return math.Inf(1)
+			}
+			s.arrive(3.3, -1)
+			got := s.outcome()
+			t.Log(got)
+			if got.unserved > 0 || got.used < c.worst.used || got.knocks > c.worst.knocks {
 				t.Errorf("want at worst %v", c.worst)
 			}
 		})

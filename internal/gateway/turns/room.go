@@ -11,6 +11,7 @@
 //   - Phones are told to come in at most lookAhead faster than the pace, once those who will not come are allowed for.
 //   - A turn gets at most maxSpends spends in ahead of others, however often its tickets are shown.
 //   - All turns together get spends in at most entryRoom times as fast as the pace, however many have been hoarded.
+//   - After a jam, holders come back far slower than knocks have been seen to get through (calendar.go).
 //   - A ticket outlives a restart. The line is rebuilt from those that are shown.
 package turns
 
@@ -34,8 +35,6 @@ const (
 	earlyBy, longestAway = 8, time.Minute
 	// A young line's pace may yet grow tenfold, so its holders stay away for only firstAway more than its age.
 	firstAway = 2 * time.Second
-	// Phones that are due and find no room come back at returnRoom times the pace, if that takes under longestPutOff.
-	returnRoom, longestPutOff = 2, 10 * time.Second
 	// leastAttendance bounds how far the gateway overbooks.
 	leastAttendance = 1.0 / 32
 	// A turn may be called, or shown, maxUses times in all, as packets are lost. It brings in maxSpends, as one may be refused.
@@ -53,7 +52,8 @@ var (
 )
 
 // Pace returns how many phones a second there is room for just now, and what that comes to over some seconds, which is never zero.
-type Pace func() (now, usual float64)
+// jammed is whether more packets come than the gateway's link or socket passes.
+type Pace func() (now, usual float64, jammed bool)
 
 // Room is safe for concurrent use.
 type Room struct {
@@ -64,13 +64,12 @@ type Room struct {
 	at       time.Time // when the pace was last read
 	judgedAt time.Time
 	usual    float64
-	// lastReturn is when the latest phone that was put off comes back.
-	lastReturn time.Time
 	// credit is how many phones may come in now. It is negative while some have been told to come in shortly.
 	credit float64
 	// entries is how many spends may now go ahead of others. Calls are overbooked, so they alone do not bound that.
 	entries    float64
 	line       line
+	calendar   calendar
 	attendance [stages]attendance
 	counted    recent[ticket, struct{}] // in attendance
 	uses       recent[place, uses]
@@ -92,9 +91,10 @@ func (r *Room) advance(now time.Time) {
 	if passed < paceEvery {
 		return
 	}
-	var pace float64
-	pace, r.usual = r.pace()
-	r.at = now
+	pace, usual, jammed := r.pace()
+	if r.at, r.usual = now, usual; jammed {
+		r.calendar.jammedAt = now
+	}
 	seconds := passed.Seconds()
 	// The head rests while those before it still lack room: more have come than were expected to.
 	moved := max(pace*seconds-max(-r.credit-0.75*r.inTime(lookAhead), 0), 0) / r.shareOfNumbers()
@@ -165,6 +165,7 @@ func (r *Room) answer(now time.Time, knock datagram.Message, showsTicket bool) d
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.advance(now)
+	r.calendar.noteKnock(now)
 	t, held := r.seal.open(knock.Cookie, now)
 	ahead := r.line.waiting
 	if held = held && r.isUsable(t); held {
@@ -175,9 +176,13 @@ func (r *Room) answer(now time.Time, knock datagram.Message, showsTicket bool) d
 		r.noteKept(t)
 	}
 	likely, least := r.timeFor(ahead)
-	s := r.summon(likely, least, knock.Patience())
+	s := r.summon(likely, least)
 	if s.Call == datagram.ComeBack && least > min(knock.Patience(), longestWait) || s.Wait > knock.Patience() {
 		return datagram.Summons{Call: datagram.GiveUp, Expected: s.Expected}
+	}
+	if s.Call == datagram.ComeBack {
+		s.Wait = r.calendar.book(now, s.Wait, min(knock.Patience(), longestWait)/2, r.usual, likely <= lookAhead)
+		s.Expected = max(s.Expected, s.Wait)
 	}
 	if held {
 		t.stage = returned
@@ -206,15 +211,14 @@ func (r *Room) callIn(t ticket, showsTicket bool) {
 	r.attendance[called].expect(t.due)
 }
 
-// summon decides what to tell a phone, given how long it is until its number is called.
-func (r *Room) summon(likely, least, patience time.Duration) datagram.Summons {
+// summon decides what to tell a phone, given how long it is until its number is called. The calendar may lengthen the wait.
+func (r *Room) summon(likely, least time.Duration) datagram.Summons {
 	switch due := likely <= lookAhead; {
 	case due && r.credit > -r.inTime(lookAhead), r.credit >= r.inTime(spareAfter):
 		wait := durationOf(-r.credit / r.usual)
 		return datagram.Summons{Call: datagram.ComeIn, Wait: wait, Expected: wait}
 	case due:
-		wait := max(min(r.putOff(), patience/2), lookAhead)
-		return datagram.Summons{Call: datagram.ComeBack, Wait: wait, Expected: wait}
+		return datagram.Summons{Call: datagram.ComeBack, Wait: lookAhead}
 	}
 	// Nothing can fetch a holder early, so it is told to come by the best that the line may do.
 	wait := min(least-max(least/earlyBy, lookAhead/2), max(longestAway, least/4))
@@ -222,17 +226,6 @@ func (r *Room) summon(likely, least, patience time.Duration) datagram.Summons {
 		wait = min(wait, r.line.age+firstAway)
 	}
 	return datagram.Summons{Call: datagram.ComeBack, Wait: max(wait, lookAhead/2), Expected: likely}
-}
-
-// putOff returns the wait of a phone that is due, and finds no room. If a crowd
-// of those came back each second, its knocks would take the gateway's time, and so its room.
-func (r *Room) putOff() time.Duration {
-	next := max(r.lastReturn.Sub(r.at), 0) + durationOf(r.shareOfCalls()/(returnRoom*r.usual))
-	if next > longestPutOff {
-		next = 0
-	}
-	r.lastReturn = r.at.Add(next)
-	return next
 }
 
 func (r *Room) isUsable(t ticket) bool {

@@ -17,7 +17,7 @@ type door struct {
 
 func newDoor(secret string) *door {
 	d := &door{now: epoch}
-	d.Room = New([]byte(secret), func() (now, usual float64) { return d.rate, 10 })
+	d.Room = New([]byte(secret), func() (now, usual float64, jammed bool) { return d.rate, 10, false })
 	return d
 }
 
@@ -113,7 +113,7 @@ func TestNothingIsKeptForAPhoneThatWaits(t *testing.T) {
 }
 
 func BenchmarkKnock(b *testing.B) {
-	r := New(nil, func() (now, usual float64) { return 0, 1e6 })
+	r := New(nil, func() (now, usual float64, jammed bool) { return 0, 1e6, false })
 	knock, _ := datagram.Parse(datagram.NewKnock(datagram.ID{}, datagram.Ticket{}, time.Hour))
 	for b.Loop() {
 		r.Knock(epoch, knock)
