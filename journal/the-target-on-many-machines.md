@@ -151,6 +151,10 @@ On one machine, a link's limit is a rule that we wrote, and `bench` fights the s
 
 Twelve gateways must carry the sale, so one's share of the peak is 12,500 a second, and of the crowd 41,000 a second for a minute. That takes one gateway, one machine for the other servers, and six for the load.
 
+[Knocks jammed the link](knocks-that-fill-a-link.md), which one machine had not shown. So, before a second run on the same layout:
+
+3. Does the bound on knocks that holds in the model hold on that link?
+
 ## Sixth run: the target, on the last code
 
 The third run's hosts were too bad to answer its questions, and the fourth had no archive. Since then, steps run ahead of the marks, a new leader resends what it inherits, and a new gateway presumes that its load is usual. None of that has met real distance at the peak. In the fourth run's layout, with two billion leaves and two spares:
