@@ -52,7 +52,7 @@ For the third fault, all of a shard's replicas were left 0.45 cores, and the fol
 
 ## Five phones that waited for the heal
 
-On real processes, five spends by datagram waited 12 s. They were sent in the last 350 ms before the cut, through the gateway that was then cut off. An isolated gateway ended the spends that it had accepted, and kept those that were only marked for 30 s. Its streams end anyway, and most phones ask a second gateway once the first is late. We infer that these five had no budget left for that. It now ends them all: `TestAnIsolatedGatewayEndsASpendThatIsOnlyMarked`.
+On real processes, five spends by datagram waited 12 s. They were sent in the last 350 ms before the cut, through the gateway that was then cut off. An isolated gateway ended the spends that it had accepted, and kept those that were only marked for 30 s. Its streams end anyway, and most phones ask a second gateway once the first is late. We infer that these five had no budget left for that. It now ends them all: `TestAnIsolatedGatewayEndsASpendThatIsOnlyMarked`. That first fix missed networks with no sites, where a gateway is never called isolated, and phones and streams waited 13 s. One rule now serves both: a logged spend ends as unknown once its gateway hears neither its shard nor five certifiers.
 
 ## Two flaws in the simulation
 

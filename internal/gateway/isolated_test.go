@@ -14,9 +14,17 @@ import (
 
 // Its client can then ask another gateway, though it has no budget left to ask two at once.
 func TestAnIsolatedGatewayEndsASpendThatIsOnlyMarked(t *testing.T) {
+	endsAMarkedSpendWhenCutOff(t, (*gatewaytest.Network).SetApart)
+}
+
+func TestAGatewayInNoSiteEndsAMarkedSpendWhenItHearsNoNode(t *testing.T) {
+	endsAMarkedSpendWhenCutOff(t, func(*gatewaytest.Network) {})
+}
+
+func endsAMarkedSpendWhenCutOff(t *testing.T, layOut func(*gatewaytest.Network)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 1)
-		n.SetApart()
+		layOut(n)
 		n.Start(0, gateway.Config{})
 		markOnly(n)
 		time.AfterFunc(time.Second, func() {

@@ -251,7 +251,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.claims.keep(r, unproved) // a cut that covers it is no proof: a restart passes entries that it has lost
 		d.remove(r)
 	case passed && (!covered || r.state.notified()) && !d.waitsForSeats(r) && !d.waitsForProof(r, rt), d.outlived(r),
-		r.state.notified() && !d.inTouch && !rt.probes.open, d.view.Isolated(): // another gateway may hear of its outcome
+		!d.inTouch && !rt.probes.open: // another gateway may hear of its outcome
 		d.endUnproven(r)
 	case !settled && rt.withLeader(r):
 		d.awaitRound(r, r.place.Deadline)
