@@ -91,7 +91,10 @@ func newNetworkOf(t *testing.T, options simloop.Options) *network {
 
 func (n *network) addReplica(name string, leaves genesis.Source) {
 	release := func() {} // only the newest life is kept, as some tests have hundreds
-	n.t.Cleanup(func() { release() })
+	n.t.Cleanup(func() {
+		release()
+		release = nil // a parallel test's cleanups are kept until the last has ended, and this one would keep its whole world
+	})
 	n.Add(name, func(env loop.Env) (loop.Handler, error) {
 		n.slowJobs[name] = &slowLoop{Loop: env.Loop}
 		env.Loop = n.slowJobs[name]
