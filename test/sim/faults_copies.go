@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -52,13 +53,17 @@ func (m *machine) MarkDoubtful() bool {
 }
 
 // resumeThreeSeats gives the operator's word to one seat in doubt, once it has long waited for two
-// or more others that are in doubt too or lie, and for no sound node. Nothing else can end that wait. Call it at each poll.
+// or more others that are in doubt too or lie, and for no sound node that has yet to do its part. Nothing else can end that wait. Call it at each poll.
 func (r *run) resumeThreeSeats() {
 	if slices.ContainsFunc(r.machines, (*machine).Excused) {
 		return
 	}
+	// A seat that no entry admits waits for all six. If both liars keep their votes back, the other four can do no more than back its request.
+	unvoted := len(r.machinesWhere(func(m *machine) bool { return m.certifies() && m.replayer.holdsBack(new(rosters.Report)) })) == 2
 	isSound := func(name string) bool {
-		return !slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.Name == name && (m.doubt != nil || m.lie != honest) })
+		return !slices.ContainsFunc(r.certifiers(), func(m *machine) bool {
+			return m.Name == name && (m.doubt != nil || m.lie != honest || unvoted && m.Up() && m.life.backsAnEntry)
+		})
 	}
 	for _, m := range r.machinesWhere(func(m *machine) bool { return m.doubt != nil && m.Up() }) {
 		seat, started := m.life.node.(*certifier.Certifier)

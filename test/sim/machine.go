@@ -86,6 +86,8 @@ type life struct {
 	outlived  bool // see watchedAgent
 	badSync   bool // one has failed
 
+	backsAnEntry bool // by its last report to its peers
+
 	notedBefore map[uint16]proof.Position // see watchedAgent
 	firstMark   firstMark
 }

@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/proof"
@@ -28,6 +29,8 @@ func (r *run) observe(from *life, to string, message any) {
 	switch message := message.(type) {
 	case *wire.Status:
 		r.onStatus(from, *message)
+	case *rosters.Report:
+		from.backsAnEntry = len(message.Backs) > 0
 	case *ballot.Prepare:
 		r.rounds.proposed(message.Open.Ballot, message.Proposal.Block)
 	case *wire.Offer:

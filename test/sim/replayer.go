@@ -80,6 +80,11 @@ func kindsOf(role roster.Role) (kinds []reflect.Type) {
 	return kinds
 }
 
+// holdsBack reports whether it sends no message of this one's kind while rounds go on. It is false for nil.
+func (p *replayer) holdsBack(message any) bool {
+	return p != nil && p.habits[reflect.TypeOf(message).Elem()] == withheld
+}
+
 func (p *replayer) upTo(d time.Duration) time.Duration { return time.Duration(p.rng.Int64N(int64(d))) }
 
 // audience is the groups that it lies to. The gateway is only a model, and a
