@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -124,13 +125,28 @@ func newListMachinesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list --dir D", Short: "Ask each machine what it runs, and what it has room for", Example: `  keelstone machine list --dir net`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.edit(cmd, func(o *operator.Operator) (any, string, error) {
+			list := func(r *roster.Roster, caller *operator.Caller) (any, string) {
+				rows := machineRows(cmd.Context(), r, caller)
+				return map[string]any{"machines": rows}, describeMachines(rows)
+			}
+			err := f.edit(cmd, func(o *operator.Operator) (any, string, error) {
 				if _, err := o.Survey(cmd.Context()); err != nil {
 					warn(cmd, "the roster may be out of date: %v", err)
 				}
-				rows := machineRows(cmd.Context(), o)
-				return map[string]any{"machines": rows}, describeMachines(rows), nil
+				result, text := list(o.Roster, o.Caller)
+				return result, text, nil
 			})
+			if !errors.Is(err, pidfile.ErrHeld) {
+				return err
+			}
+			// The change that is running keeps the roster up to date, and a survey could take the nodes' replies to it.
+			r, caller, err := operator.Glance(f.dir)
+			if err != nil {
+				return err
+			}
+			defer caller.Transport().Close()
+			result, text := list(r, caller)
+			return emit(cmd, result, text)
 		},
 	}
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` that init wrote, with operator/ in it")
@@ -138,12 +154,12 @@ func newListMachinesCommand() *cobra.Command {
 	return cmd
 }
 
-func machineRows(ctx context.Context, o *operator.Operator) []machineRow {
+func machineRows(ctx context.Context, r *roster.Roster, caller *operator.Caller) []machineRow {
 	rows := []machineRow{}
-	reports, errs := o.AskMachines(ctx)
-	for i, m := range o.Roster.Machines {
+	reports, errs := caller.AskMachines(ctx)
+	for i, m := range r.Machines {
 		row := machineRow{Name: m.Name, Host: m.Host, Site: m.Site, Ports: m.Ports.String(), Roles: m.Roles, Nodes: []string{}, Running: []string{}, Problems: []string{}}
-		for _, n := range o.Roster.NodesOn(m.Name) {
+		for _, n := range r.NodesOn(m.Name) {
 			row.Nodes = append(row.Nodes, n.Name)
 		}
 		if report := reports[i]; report != nil {

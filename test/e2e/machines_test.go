@@ -69,13 +69,20 @@ func (f *fleet) awaitAll() {
 }
 
 // deploy makes a network of four sites from its machines' lines, and returns its first token.
-func (f *fleet) deploy(initFlags ...string) string {
+func (f *fleet) deploy(initFlags ...string) string { return f.launch(f.create(initFlags...)) }
+
+// create is the first half of deploy, after which no machine runs yet. It returns init's answer.
+func (f *fleet) create(initFlags ...string) answer {
 	var lines []string
 	for machine := range 4 {
 		lines = append(lines, f.join(machine, "--site", fmt.Sprint("site", machine)))
 	}
 	f.must(os.WriteFile(f.Path("machines.txt"), []byte(strings.Join(lines, "\n")), 0o644))
-	made := f.operate(exitDone, append([]string{"init", "--hosts", f.Path("machines.txt"), "--archive", f.Path("archive")}, initFlags...)...).is("folders", "map[]")
+	return f.operate(exitDone, append([]string{"init", "--hosts", f.Path("machines.txt"), "--archive", f.Path("archive")}, initFlags...)...).is("folders", "map[]")
+}
+
+// launch is the second half.
+func (f *fleet) launch(made answer) string {
 	for machine := range 4 {
 		f.ask(exitDone, "join", made.text("invitation"), "--dir", f.home(machine)).is("listed", true)
 		shares, _ := filepath.Glob(filepath.Join(f.Folder(), "*.share"))
@@ -302,4 +309,47 @@ func TestAMachinesServiceOutlastsAnUpgradeAndStagesForItsLaterNodes(t *testing.T
 		return fmt.Sprint(node["runs"]) == release.text("program")
 	})
 	n.AwaitReady(staged)
+}
+
+// To make up a list of tokens could replace one that the machines have.
+func TestTokensWaitForAGatewaysMachine(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		made := f.create()
+		key := f.ask(exitDone, "keygen", "--out", f.Path("maker.key")).text("public_key")
+		for _, command := range [][]string{{"token", "add", "early"}, {"maker", "add", "acme", key}} {
+			if out := f.Run(append(command, "--dir", f.Folder())...); out.Code != exitError || !strings.Contains(out.Stderr, "start one, then run this command again") {
+				t.Errorf("%v exited with %d: %s", command, out.Code, out.Stderr)
+			}
+		}
+		f.launch(made)
+		f.operate(exitDone, "token", "add", "early")
+		f.operate(exitDone, "maker", "add", "acme", key)
+	})
+}
+
+func TestMachinesAreListedWhileAReplacementWaits(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.deploy()
+		key := f.ask(exitDone, "keygen", "--out", f.Path("new.key")).text("public_key")
+		replace := f.Go("certifier", "replace", "--dir", f.Folder(), "--seat", "3", "--public-key", key)
+		defer replace.Interrupt()
+		f.Await("the command to wait for approvals", func() bool { return strings.Contains(replace.Stderr.String(), "waiting for five certifiers to approve") })
+		f.Await("the four machines to be listed", func() bool {
+			return strings.Count(f.Run("machine", "list", "--dir", f.Folder(), "--json").Stdout, `"answers":true`) == 4
+		})
+
+		for _, seat := range []int{0, 1, 2, 4, 5} {
+			_, dir := f.holder(fmt.Sprint("certifier-", seat))
+			f.ask(exitDone, "certifier", "approve", "--seat", "3", "--public-key", key, dir)
+		}
+		if out := replace.Wait(); out.Code != exitDone {
+			t.Errorf("the replacement exited with %d: %s", out.Code, out.Stderr)
+		}
+		again := f.Run("certifier", "replace", "--dir", f.Folder(), "--seat", "3", "--public-key", key)
+		if !strings.Contains(again.Stderr, "waiting for the new certifier-3 to start") {
+			t.Errorf("with five approvals, it says: %s", again.Stderr)
+		}
+	})
 }

@@ -60,6 +60,21 @@ func Open(root string) (*Operator, error) {
 	return o, nil
 }
 
+// Glance reads the folder's roster beside a command that has it open, and writes nothing. The Caller is for
+// the machines' services only, since a node keeps one queue of replies for the operator.
+func Glance(root string) (*roster.Roster, *Caller, error) {
+	f, err := config.Load(filepath.Join(root, roster.OperatorName))
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := f.Signer()
+	if err != nil {
+		return nil, nil, err
+	}
+	caller, err := newCaller(f, key)
+	return f.Roster, caller, err
+}
+
 func (o *Operator) load() (err error) {
 	if err = o.read(); err == nil {
 		o.Caller, err = newCaller(o.Folder, o.Signer)

@@ -113,7 +113,8 @@ func (e *editions) take() (theirs bool, err error) {
 	case err != nil && !missing:
 		return false, err
 	case missing && e.newest == nil && e.answered == nil: // a new file would replace whatever they have
-		return false, fmt.Errorf("%s is missing, and no machine that runs a gateway answers: start one", master)
+		return false, errors.New("no machine that runs a gateway answers, and a new or restored folder must first ask those for their tokens: " +
+			"start one, then run this command again")
 	case e.newest == nil, !missing && e.newest == e.own:
 		return false, e.checkAfterRotation()
 	case !missing && hash != e.own.Stamp().Hash && hash != e.newest.Hash:

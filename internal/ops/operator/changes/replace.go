@@ -84,12 +84,14 @@ func ReplaceCertifier(ctx context.Context, o *operator.Operator, seat int, key p
 	}
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
+	awaited := "the new " + name + " to start, and the committee to hand over"
 	if !o.Roster.Lists(name, n.Key) {
+		awaited = "five certifiers to approve the new committee, and the new " + name + " to start"
 		o.Say("until then the sitting key keeps the seat, and its folder if it runs: keep this command running, or run it again afterwards")
 	}
 	seated := func() bool { return o.Committee() == o.Wanted().Committee() }
 	giveUp := time.Now().Add(newcomerPatience)
-	err = o.Await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *operator.Survey) bool {
+	err = o.Await(ctx, awaited, func(s *operator.Survey) bool {
 		onlyTheStartIsMissing := key != (proof.PublicKey{}) && o.Roster.Lists(name, n.Key) && !s.Current[name]
 		if !onlyTheStartIsMissing {
 			giveUp = time.Now().Add(newcomerPatience)
