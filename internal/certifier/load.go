@@ -59,8 +59,7 @@ func (c *Certifier) loadHandovers() error {
 
 func (c *Certifier) lost(err error) {
 	lostState.Inc()
-	c.env.Log.Error("stored state is damaged and will be taken from peers; a certifier that "+
-		"has lost state counts as one of the two faults", "error", err)
+	c.env.Log.Error("stored state is damaged and will be taken from peers", "error", err)
 }
 
 func (c *Certifier) doubtedShards() []uint16 {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/backup"
 	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
@@ -118,4 +119,14 @@ func TestAStoppedNetworkComesBackFromItsBackups(t *testing.T) {
 		u.want(u.spend(3, 1, 2, ""), "round", first["round"])
 		u.spend(0, 2, 1, "")
 	})
+}
+
+// A certifier that rejoins is none of the two faults, so nothing may send its operator to the override.
+func TestRestoreSaysWhatTheNodeWaitsFor(t *testing.T) {
+	for node, want := range map[string]string{"certifier-0": "five certifiers on intact data", "aggregator-0-0": "caught up from its shard"} {
+		r := backup.Restored{Manifest: backup.Manifest{Node: node}}
+		if text := describeRestore(r, "net/node"); !strings.HasPrefix(text, "restored net/node ") || !strings.Contains(text, want) || strings.Contains(text, "resume") {
+			t.Errorf("for %s, it says: %s", node, text)
+		}
+	}
 }

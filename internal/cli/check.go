@@ -109,7 +109,7 @@ func describeCheck(f *config.Folder, r *inspect.Result) string {
 		fmt.Fprintf(&text, "newest certified round %d, root %s\n", r.Latest.Round, r.Latest.Root)
 	}
 	if r.Uncompared > 0 {
-		fmt.Fprintf(&text, "%d subtrees with %d leaves were read, from round %d on; the log has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
+		fmt.Fprintf(&text, "%d subtrees with %d leaves were read, from round %d on; any later spends are in the log, which has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
 		fmt.Fprintf(&text, "%d of them could not be compared with a certified root, as the history lacks their round's subtree roots\n", r.Uncompared)
 	} else if role == roster.Aggregator {
 		fmt.Fprintf(&text, "%d subtrees with %d leaves match their certified roots, from round %d on; the log has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)

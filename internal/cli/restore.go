@@ -52,10 +52,8 @@ on intact data for that. If three or more certifiers were restored, see
 	return cmd
 }
 
-const waitsForPeers = "it will wait for peers that were not restored; if there are none, see `keelstone resume --help`"
-
 func describeRestore(r backup.Restored, dir string) string {
-	lines := []string{"restored " + describeBackup(r.Manifest)}
+	lines := []string{"restored " + dir + " from the backup of " + describeBackup(r.Manifest)}
 	if r.SetAside != "" {
 		lines = append(lines, "the old data is in "+r.SetAside+"; delete it once the node is ready")
 	}
@@ -69,11 +67,11 @@ func describeRestore(r backup.Restored, dir string) string {
 	case roster.Operator:
 		return strings.Join(lines, "\n")
 	case roster.Gateway:
-		lines = append(lines, "copy in the present tokens.json, if it lacks that")
+		lines = append(lines, "if the folder has no tokens.json, copy in the current one; a joined machine fetches it by itself")
 	case roster.Certifier:
-		lines = append(lines, "a certifier on old state counts as one of the two faults", waitsForPeers)
+		lines = append(lines, "it votes only once five certifiers on intact data have told it what it missed; if fewer are left, see docs/tasks/lost-certifiers.md")
 	case roster.Aggregator:
-		lines = append(lines, waitsForPeers)
+		lines = append(lines, "it answers only once it has caught up from its shard; if most of the shard's replicas are lost, see docs/tasks/recover-a-shard.md")
 	}
 	start := "start it with: keelstone node " + dir
 	if machine := filepath.Dir(filepath.Clean(dir)); config.IsMachine(machine) {

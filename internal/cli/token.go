@@ -5,6 +5,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -139,6 +140,6 @@ func newPublishTokensCommand() *cobra.Command {
 		if err == nil {
 			err = t.Impose(cmd.Context())
 		}
-		return map[string]any{"copies": t.Copies}, fmt.Sprintf("copied %s to %d gateways' folders", t.Master, len(t.Copies)+t.Reached), err
+		return map[string]any{"copies": t.Copies}, fmt.Sprintf("copied %s to %s", t.Master, english.Plural(len(t.Copies)+t.Reached, "gateway", "")), err
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -80,7 +81,7 @@ each time, as the books count a repeat only once.`,
 			return err
 		}
 		return emit(cmd, map[string]int{"reports": len(receipts), "open_payments": open},
-			fmt.Sprintf("wrote %d reports to %s; %d payments have yet to end", len(receipts), out, open))
+			fmt.Sprintf("wrote %s to %s; %s not settled yet", english.Plural(len(receipts), "report", ""), out, english.Plural(open, "payment", "")))
 	})
 }
 
@@ -214,7 +215,8 @@ func reportBooks(cmd *cobra.Command, entries []voucher.Entry, path string) error
 		result.Owed = append(result.Owed, owed[key])
 		fmt.Fprintf(&text, "%q is owed %d of %q\n", owed[key].Account, owed[key].Amount, owed[key].Text)
 	}
-	fmt.Fprintf(&text, "wrote %s: %d sales credited in full, %d reports refused in whole or part, %d not checked yet", path, result.Sales, result.Refused, result.Unsettled)
+	fmt.Fprintf(&text, "wrote %s: %s credited in full, %s refused in whole or part, %d not checked yet",
+		path, english.Plural(result.Sales, "sale", ""), english.Plural(result.Refused, "report", ""), result.Unsettled)
 	if err := emit(cmd, result, text.String()); err != nil || result.Unsettled == 0 {
 		return err
 	}

@@ -19,7 +19,7 @@ var knocks = map[wire.Knock]struct {
 	kind      Kind
 	state, by string
 }{
-	"":                     {NodeDown, "down", "the gateway does not hear from it"},
+	"":                     {NodeDown, "silent", "the gateway does not hear from it, and has yet to learn whether it has stopped, is starting or is slow"},
 	wire.KnockRefused:      {NodeDown, "not running", "its machine answers, but nothing listens on its port"},
 	wire.KnockUnreachable:  {NodeDown, "unreachable", "its machine is off, or cut off from the network"},
 	wire.KnockMute:         {NodeFrozen, "frozen", "its port takes connections, but nothing answers on them"},

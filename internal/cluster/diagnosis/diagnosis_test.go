@@ -191,6 +191,15 @@ func TestTheCauseIsBlamedAndNotItsVictims(t *testing.T) {
 	}
 }
 
+// A node that has just started, or is starved, has sent no report either.
+func TestANodeIsNotCalledDownBeforeTheGatewayHasCalledIt(t *testing.T) {
+	w := newWorld(1, 0)
+	delete(w.Reports, "certifier-3")
+	if problems := Diagnose(w.Facts).Problems; len(problems) != 1 || !strings.HasPrefix(problems[0].Cause, "certifier-3 is silent:") {
+		t.Errorf("got %+v", problems)
+	}
+}
+
 func TestWhatCanBeStopped(t *testing.T) {
 	slow := func(w *world) { w.spoil(wire.SlowPeer, "certifier-[12]", "*") }
 	dead := func(who string) func(*world) { return func(w *world) { w.kill(who, wire.KnockRefused) } }
