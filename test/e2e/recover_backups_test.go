@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -15,10 +17,12 @@ func TestANetworkComesBackFromItsArchiveAndOldBackupsOfItsCertifiers(t *testing.
 	simulate(t, func(t *testing.T) {
 		n := startArchived(t)
 		n.loseAllButBackups(func() {})
-		command := n.Go("recover", "--dir", n.Folder(), "--shard", "all", "--json")
-		n.Await("the command to ask for the operator's word", func() bool { return strings.Contains(command.Stderr.String(), "resume --last-state") })
+		command := n.recoverAll()
 		n.declareCopyLast()
 		n.awaitComeback(command)
+		if _, since, _ := strings.Cut(command.Stderr.String(), "hear nothing of shard"); strings.Contains(since, "resume") {
+			t.Error("it goes on asking for `resume`")
+		}
 	})
 }
 
@@ -64,17 +68,68 @@ func TestANetworkComesBackFromBackupsOlderThanAReplacement(t *testing.T) {
 	})
 }
 
+// The archive leaves an idle round's roots out, and has no round 0 to take them from before round 16.
+func TestANetworkWithNoSpendsComesBackFromItsArchive(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		n.backUpCertifiers()
+		round := n.Leader(0).Round()
+		n.Await("rounds that were not locked then", func() bool { return n.Leader(0).Round() > round+5 })
+		n.restoreCertifiersAlone(n.Nodes("certifier"))
+		n.parse(exitDone, n.resumeAndAwait(n.recoverAll()))
+		n.spend(exitDone, "first", "bob")
+	})
+}
+
+// The disks are lost after the archive has taken one half of a round, and before it has the other.
+func TestOpenANetworkComesBackFromAnArchiveThatEndsWithinARound(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		n.loseAllButBackups(func() {})
+		for _, folder := range []string{"leaves", "spends"} {
+			names := n.objects(folder)
+			n.must(os.Remove(filepath.Join(n.place, names[len(names)-1])))
+		}
+		out := n.resumeAndAwait(n.recoverAll())
+		known.Check(t, out.Code == exitDone, "recover exited with %d: %s", out.Code, out.Stderr)
+		if out.Code != exitDone && !strings.Contains(out.Stderr, "the network was not changed") {
+			t.Errorf("it refused too late: %s", out.Stderr)
+		}
+	})
+}
+
+// recoverAll starts the command, and returns once it asks for `resume`.
+func (n *archived) recoverAll() *testnet.Job {
+	command := n.Go("recover", "--dir", n.Folder(), "--shard", "all", "--json")
+	n.Await("the command to ask for `resume`", func() bool { return strings.Contains(command.Stderr.String(), "resume --last-state") })
+	return command
+}
+
+func (n *archived) resumeAndAwait(command *testnet.Job) testnet.Output {
+	n.declareCopyLast()
+	return n.awaitEnd(command)
+}
+
+func (n *archived) backUpCertifiers() {
+	for _, node := range n.Nodes("certifier") {
+		n.MustRun("backup", node.Dir, "--out", n.Path(node.Name))
+	}
+}
+
 // loseAllButBackups backs the certifiers up, lets the network go on, and leaves only the archive and those backups, restored.
 func (n *archived) loseAllButBackups(meanwhile func()) {
 	n.spend(exitDone, "before", "bob")
 	certifiers := n.Nodes("certifier")
-	for _, node := range certifiers {
-		n.MustRun("backup", node.Dir, "--out", n.Path(node.Name))
-	}
+	n.backUpCertifiers()
 	meanwhile()
 	round := n.Leader(0).Round()
 	n.Await("rounds that were not locked then", func() bool { return n.Leader(0).Round() > round+8 })
 	n.spend(exitDone, "since", "bob")
+	n.restoreCertifiersAlone(certifiers)
+}
+
+// restoreCertifiersAlone destroys every node's data, and starts the gateway and those of these certifiers that still sit.
+func (n *archived) restoreCertifiersAlone(certifiers []*testnet.Node) {
 	n.awaitArchive("current")
 	testnet.Kill(n.Nodes("")...)
 	n.destroy(0)
@@ -87,6 +142,11 @@ func (n *archived) loseAllButBackups(meanwhile func()) {
 }
 
 func (n *archived) awaitComeback(command *testnet.Job) {
+	n.parse(exitDone, n.awaitEnd(command))
+	n.spend(exitConflict, "since", "carol")
+}
+
+func (n *archived) awaitEnd(command *testnet.Job) testnet.Output {
 	defer func() { n.t.Log(command.Stderr.String()) }()
 	n.Await("the command to end", func() bool {
 		n.Adopt()
@@ -95,6 +155,5 @@ func (n *archived) awaitComeback(command *testnet.Job) {
 		}
 		return command.Done()
 	})
-	n.parse(exitDone, command.Wait())
-	n.spend(exitConflict, "since", "carol")
+	return command.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -28,7 +29,7 @@ func (r *recovery) begin(ctx context.Context, s *operator.Survey, earlier *opera
 		return r.hearHolders(ctx) // the certifiers may have gone back since
 	}
 	if !s.RoundIsKnown() && len(s.Held) > 0 {
-		r.Say(fmt.Sprintf("%v do not answer for the committee until they have heard of any later round: `keelstone status` says what they wait for", s.Held))
+		r.Say("some certifiers are held back until they know that they have missed no round, and `keelstone status` says what they wait for: " + strings.Join(s.Held, ", "))
 	}
 	look, err := r.firstLook(ctx)
 	if errors.Is(err, newlog.ErrAlive) && resumes && !r.suspended { // they came back after the last run stopped waiting, and were not lost again
@@ -166,7 +167,7 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 	if err := r.Judge.Adopt(look.Handovers, look.Latest.Header); err != nil {
 		return nil, err
 	}
-	err = r.checkForward(look)
+	err = r.data.ExplainRefusal(ctx, r.checkForward(look), r.holders[theArchive], look.Latest, look.Unavoidable())
 	r.noteHolder(earlierAnswer, look.Latest.Header.Round)
 	return look, err
 }

@@ -30,6 +30,8 @@ import (
 // the archive, because the candidates wait for those and no round is certified without them (see package rollback).
 // A recovery may have rounds certified in their place, so it must hear the same holders of rounds.
 
+const theArchive = "the archive"
+
 // hearHolders learns how far the network has got from everything but the certifiers. It comes before they are asked.
 func (r *recovery) hearHolders(ctx context.Context) error {
 	r.Waiting("reading the end of the archive")
@@ -37,7 +39,7 @@ func (r *recovery) hearHolders(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.noteHolder("the archive", archived)
+	r.noteHolder(theArchive, archived)
 	answers, err := r.askHolders(ctx, archived)
 	if err != nil || answers.warm() {
 		return err
@@ -102,6 +104,11 @@ func (h *heard) warm() bool {
 	return h.saying(func(a *rollback.Answer) bool { return a.Live }).Blocking()
 }
 
+// resumed reports, once the certifiers' doubt has ended, whether `resume` ended it, and not peers on intact data.
+func (h *heard) resumed() bool {
+	return len(h.shown) > 0 && h.saying(func(a *rollback.Answer) bool { return a.Proven }).Len() < certifier.IntactNeeded
+}
+
 // round is one that an honest certifier has reached.
 func (h *heard) round() uint64 {
 	var rounds [roster.Seats]uint64
@@ -143,6 +150,9 @@ func (r *recovery) askHolders(ctx context.Context, archived uint64) (*heard, err
 		awaited := r.awaitedHolders(now)
 		switch {
 		case awaited == "":
+			if now.resumed() {
+				r.held = nil
+			}
 			return h, nil
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("stopped waiting for %s: %w", awaited, ctx.Err())
@@ -258,8 +268,12 @@ func (h *heard) awaitedWord() string {
 	if len(h.shown) > 0 {
 		last = max(last, h.shown[len(h.shown)-1].Header.Round)
 	}
-	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
+	advice := fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
 		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", last)
+	if len(h.shown) > 0 && h.archived > last {
+		advice += fmt.Sprintf(". But the archive has round %d without its certificate: see docs/tasks/every-disk-lost.md", h.archived)
+	}
+	return advice
 }
 
 // hearFormerArchives reads the end of each place that was left, unless rounds have been certified since. So

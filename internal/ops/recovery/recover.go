@@ -58,6 +58,7 @@ type recovery struct {
 	// all is set if the command names no shards, and suspended if a certifier may have suspended them.
 	all, suspended bool
 	holders        map[string]uint64 // the newest round that each has shown: see hearHolders
+	held           []string          // the certifiers that may still need `resume`
 }
 
 // Recover brings back shards that have lost every replica, and waits until they take spends.
@@ -110,7 +111,8 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 		o.ForgetSuspension()
 	}()
 
-	r.client.Waiting = advising(r.Waiting, survey.Held)
+	r.held = survey.Held
+	r.client.Waiting = func(what string) { advising(r.Waiting, r.held)(what) }
 	if err := r.begin(ctx, survey, earlier); err != nil {
 		return result, err
 	}

@@ -39,6 +39,9 @@ func (r *Search) WayToLastArchived(ctx context.Context, verifier *proof.Verifier
 		if err != nil {
 			return nil, err
 		}
+		if round.Thin() && round.Header.Root == r.Genesis.Header.Root { // the archive does not have round 0, and certifiers take no thin round
+			round.Roots = r.Genesis.Roots
+		}
 		way = append(way, round)
 	}
 	return way, nil
@@ -53,6 +56,19 @@ func CheckForward(witness string, newest uint64, latest chain.Round, locked []ch
 		return nil
 	}
 	return goingBack(witness, newest, latest)
+}
+
+// ExplainRefusal replaces an error of CheckForward if the certifiers have every certificate that the archive has, and are only
+// behind its leaves. To start them again on their backups would then not help.
+func (r *Search) ExplainRefusal(ctx context.Context, refusal error, archived uint64, latest chain.Round, locked []chain.Block) error {
+	if refusal == nil || r.Archive == nil || CheckForward("", archived, latest, locked) == nil {
+		return refusal
+	}
+	if end, err := r.Archive.RoundsChain().Tip(ctx); err != nil || end.Last > latest.Header.Round {
+		return refusal
+	}
+	return fmt.Errorf("the archive has round %d without its certificate, but the certifiers know only round %d, and to go back would fork the record: "+
+		"start them on their newest data; or, if that is lost, see docs/tasks/every-disk-lost.md", archived, latest.Header.Round)
 }
 
 func goingBack(what string, round uint64, latest chain.Round) error {

@@ -69,7 +69,7 @@ func (r *Search) rehearse(ctx context.Context, shard uint16, want archive.Want) 
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", shard, err)
 	}
-	r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", shard, leaves, want.Round.Header.Round))
+	r.Say(fmt.Sprintf("shard %d: its leaves (%d) give the roots of round %d", shard, leaves, want.Round.Header.Round))
 	return nil
 }
 
