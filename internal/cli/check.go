@@ -112,7 +112,7 @@ func describeCheck(f *config.Folder, r *inspect.Result) string {
 		fmt.Fprintf(&text, "%d subtrees with %d leaves were read, from round %d on; any later spends are in the log, which has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
 		fmt.Fprintf(&text, "%d of them could not be compared with a certified root, as the history lacks their round's subtree roots\n", r.Uncompared)
 	} else if role == roster.Aggregator {
-		fmt.Fprintf(&text, "%d subtrees with %d leaves match their certified roots, from round %d on; the log has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
+		fmt.Fprintf(&text, "%d subtrees with %d leaves match their certified roots, from round %d on; any later spends are in the log, which has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
 	}
 	if r.NeedsPeer {
 		fmt.Fprintf(&text, "its leaves and log do not reach round %d, so it is no whole copy of its shard\n", r.Latest.Round)

@@ -75,7 +75,7 @@ func (e *examination) findWaiting() {
 		p.Cause = fmt.Sprintf("%s are held back. %s says", list(held), byReason[commonest][0])
 	}
 	if p.Cause += ": " + wordsOf(byReason[commonest], commonest) + "."; mayAllLie(byReason[commonest]) {
-		p.Next = "A seat may lie, so change no other node on its word alone. After a full stop, follow docs/tasks/power-cut.md."
+		p.Next = "See to that on its own machine. A seat may lie, so change no other node on its word alone. After a full stop, follow docs/tasks/power-cut.md."
 	}
 	e.add(p)
 }
