@@ -98,6 +98,27 @@ func TestOpenANetworkComesBackFromAnArchiveThatEndsWithinARound(t *testing.T) {
 	})
 }
 
+// To start the certifiers again, which other refusals advise, would only lead back here.
+func TestRecoverSaysThatTheArchiveLacksACertificate(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := startArchived(t)
+		n.loseAllButBackups(func() {})
+		leaves := n.objects("leaves")
+		for _, name := range n.objects("rounds") {
+			if filepath.Base(name) >= filepath.Base(leaves[len(leaves)-1]) { // each is named after its first round
+				n.must(os.Remove(filepath.Join(n.place, name)))
+			}
+		}
+		command := n.recoverAll()
+		if before := command.Stderr.String(); !strings.Contains(before, "without its certificate") {
+			t.Errorf("it asks for `resume` with no warning: %s", before)
+		}
+		if out := n.resumeAndAwait(command); out.Code != exitError || !strings.Contains(out.Stdout, "without its certificate") {
+			t.Errorf("it exited with %d: %s", out.Code, out.Stdout)
+		}
+	})
+}
+
 // recoverAll starts the command, and returns once it asks for `resume`.
 func (n *archived) recoverAll() *testnet.Job {
 	command := n.Go("recover", "--dir", n.Folder(), "--shard", "all", "--json")
