@@ -131,7 +131,7 @@ If you read only five, read these:
 | A quick default run | Plain `go test` is quick, and any `-run` pattern runs every case | `-short`; a build tag; an environment variable | [the-quick-run](the-quick-run.md) |
 | Checking the promises | A checker that shares no code judges what clients saw under real faults | Turning retries off in tests | [fault-tests](fault-tests.md), [promise-check](promise-check.md) |
 | What is assumed | It is written down, with the holes that stay | Closing each hole at the cost of a promise | [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md) |
-| The manual | Four parts, in the field's usual words, with tests of every link and flag | Short pages in a private vocabulary | [the-manual-in-four-parts](the-manual-in-four-parts.md), [task-pages](task-pages.md) |
+| The manual | Four parts, in the field's usual words, with tests of every link and flag | Short pages in a private vocabulary | [the-manual-in-four-parts](the-manual-in-four-parts.md), [task-pages](task-pages.md), [a-newcomer-follows-the-manual](reviews/a-newcomer-follows-the-manual.md) |
 
 ## Measurements
 

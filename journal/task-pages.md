@@ -17,4 +17,4 @@
 - With two replicas of three dead, a repair takes 25 s longer than the manual implied. It waits out a leader that may be behind a partition.
 - After the loss of every disk, `recover` needs `--hosts` with new names, since the old machines' services are gone. No token can be added until a gateway's machine has joined again.
 - `sudo keelstone resume /var/lib/keelstone/aggregator-*` cannot work, as the user's shell may not list that folder.
-- Restored certifiers do not take the archive's last round if it has no subtree roots, and `recover` then refuses. An idle round takes those from an earlier one, so we saw this only in a network that had never certified a spend and was under 16 rounds old. We left it.
+- Restored certifiers do not take the archive's last round if it has no subtree roots, and `recover` then refuses. An idle round takes those from an earlier one, so we saw this only in a network that had never certified a spend and was under 16 rounds old. It was [fixed later](reviews/a-newcomer-follows-the-manual.md#a-last-round-with-no-roots).
