@@ -335,7 +335,9 @@ func TestMachinesAreListedWhileAReplacementWaits(t *testing.T) {
 		key := f.ask(exitDone, "keygen", "--out", f.Path("new.key")).text("public_key")
 		replace := f.Go("certifier", "replace", "--dir", f.Folder(), "--seat", "3", "--public-key", key)
 		defer replace.Interrupt()
-		f.Await("the command to wait for approvals", func() bool { return strings.Contains(replace.Stderr.String(), "waiting for five certifiers to approve") })
+		f.Await("the command to wait for approvals", func() bool {
+			return strings.Contains(replace.Stderr.String(), "waiting for five certifiers to approve")
+		})
 		f.Await("the four machines to be listed", func() bool {
 			return strings.Count(f.Run("machine", "list", "--dir", f.Folder(), "--json").Stdout, `"answers":true`) == 4
 		})
