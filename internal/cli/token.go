@@ -58,7 +58,7 @@ func newAddTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add --dir D NAME",
 		Short: "Make a token, and print its secret once",
-		Long: `Makes a token that every gateway honours, each counting its limits separately.
+		Long: `Makes a token that every gateway accepts, each counting its limits separately.
 Only its hash is stored. Callers without a token cannot spend or audit. The first
 token ends the openness of a local network.`,
 		Example: `  keelstone token add --dir net corner-shop --rate 20
