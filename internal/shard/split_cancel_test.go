@@ -35,6 +35,31 @@ func TestALoggedSplitThatIsCalledOffLeavesTheRangeWithItsShard(t *testing.T) {
 	n.proves(rebuilt, bound)
 }
 
+func TestASplitThatIsCalledOffAfterItsOfferIsNotOfferedAgain(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(2, 60)
+	var offered, offeredAgain uint64 // rounds
+	n.Hook = func(p *simloop.Packet) {
+		switch m, isOffer := p.Message.(*wire.Offer); {
+		case !isOffer:
+		case !n.Roster.CallsOff(1) && m.Split != nil:
+			offered, p.Drop = m.Round, true
+		case m.Split != nil:
+			t.Fatalf("round %d is offered with the split", m.Round)
+		case m.Round == offered:
+			offeredAgain = m.Round
+		}
+	}
+	n.startSplit()
+	n.until("the split is offered", func() bool { return offered != 0 })
+	n.Roster = n.Roster.Next()
+	n.Roster.Cancelled = []uint16{1}
+	n.expect(wire.Bound, n.offer(n.fresh(60)...))
+	if len(n.cut) != 1 || offeredAgain == 0 {
+		t.Fatalf("the cut is %v, and round %d was offered again as %d", n.cut, offered, offeredAgain)
+	}
+}
+
 func TestAReplicaThatAwaitsItsTurnIsReadyOnlyOnceItHasTheNewestRound(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.certify(3, 1)

@@ -21,7 +21,7 @@ var attestationBugs = []bug{
 		verifyFile, `len(e.Votes) < proof.Quorum {`, `len(e.Votes) < proof.Quorum-1 {`).in(sim.Forgeries),
 	plant("leaf-count-unchecked", attestFile, `if leaves != h.Leaves {`, `if false {`).in(sim.Forgeries),
 	plant("checker-takes-unsigned-spends",
-		"internal/certifier/check/slices.go", ` || !e.valid[slot]`, ``).in(sim.Forgeries),
+		"internal/certifier/check/slices.go", ` || !e.valid[slot]`, ``).by("internal/certifier/check", "TestDishonestSlicesAreNotAttested"),
 	plant("statement-without-round", attestFile, `m = binary.BigEndian.AppendUint64(m, f.Round)`, ``).in(sim.Forgeries),
 	plant("statement-without-before", attestFile, `m = append(m, f.Before[:]...)`, ``).in(sim.Forgeries),
 	plant("statement-without-after", attestFile, `m = append(m, f.After[:]...)`, ``).in(sim.Forgeries),

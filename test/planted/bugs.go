@@ -57,7 +57,8 @@ var bugs = append([]bug{
 	plant("log-trimmed-past-the-stored-tree",
 		"internal/shard/ledger/upkeep.go", `Compact(l.SpanIn(durable).Position)`, `Compact(l.Span().Position)`),
 	plant("log-checksums-not-checked",
-		"internal/consensus/shardlog/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`).in(sim.LastBatches),
+		"internal/consensus/shardlog/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`).
+		by("internal/consensus/shardlog/wal", "TestAnyFlippedBit"),
 
 	// Certification.
 	plant("timer-outlives-its-attempt",
@@ -141,7 +142,7 @@ var bugs = append([]bug{
 	plant("one-certifier-vouches",
 		"internal/consensus/fence/terms.go", `bySeat[roster.Seats-vouchers]`, `bySeat[roster.Seats-1]`).in(sim.Replays),
 	plant("answer-below-the-first-mark-counted",
-		"internal/consensus/fence/marker.go", ` || n.Index < m.first`, ``).in(sim.Replays),
+		"internal/consensus/fence/marker.go", ` || n.Index < m.first`, ``).by(fenceFolder, "TestALiarsLowAnswerIsNoFirstMark"),
 
 	// Speculation and proofs.
 	plant("proof-from-an-overlay",

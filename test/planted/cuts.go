@@ -16,7 +16,8 @@ var cutBugs = []bug{
 	plant("cut-needs-no-cosignature", moveFile, `if len(replicas) == 1 {`, `if true {`).in(sim.LyingReplicas),
 	plant("follower-cosigns-anything", "internal/shard/cosign/signer.go", `case held == a.Passage:`, `case true:`).in(sim.LyingReplicas),
 	plant("follower-stores-anything", "internal/consensus/shardlog/vet.go", `case a.verdict != nil:`, `case false:`).in(sim.FalseEntries),
-	plant("follower-follows-anyone", "internal/consensus/shardlog/log.go", `if l.mandated(peer, m.Term) {`, `if true {`).in(sim.FalseLeaders),
+	plant("follower-follows-anyone", "internal/consensus/shardlog/log.go", `if l.mandated(peer, m.Term) {`, `if true {`,
+		"internal/consensus/shardlog/raft.go", `!l.mandated(peer, a.Term) || `, ``).in(sim.FalseLeaders),
 	plant("relayed-agenda-unchecked", "internal/shard/relay.go", `&& from.SignedNow(`, `|| from.SignedNow(`).
 		by("internal/shard", "TestAFollowerCannotInventAnAgenda"),
 	plant("offer-signature-unchecked", moveFile, `firstInvalid(append(b.signed, signed...))`, `firstInvalid(append(b.signed, signed...)[:len(b.signed)])`).
