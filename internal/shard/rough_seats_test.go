@@ -91,28 +91,70 @@ func TestAnEarlyStepTakesUnmarkedEntriesAndIsOfferedOnceTheyAreMarked(t *testing
 	}
 }
 
+// withForwarders puts the seats in far sites, two to a site, and returns the two that then forward.
+func (b *busyShard) withForwarders() map[string]bool {
+	b.t.Helper()
+	b.Roster = b.Roster.Next()
+	for i, node := range b.Roster.Nodes {
+		if b.Roster.Nodes[i].Site = "near"; node.Role == roster.Certifier {
+			b.Roster.Nodes[i].Site = "far-" + strconv.Itoa(node.Index/2)
+		}
+	}
+	b.load(2 * time.Second)
+	forwarders := map[string]bool{}
+	b.meddle = func(p *simloop.Packet) {
+		if _, ok := p.Message.(*wire.Forwarded); ok {
+			forwarders[p.From.Name] = true
+		}
+	}
+	if b.load(time.Second); len(forwarders) != 2 {
+		b.t.Fatalf("the forwarders are %v", forwarders)
+	}
+	return forwarders
+}
+
 // Both reserves only make up for the forwarders, so the slice needs both neighbours too.
 func TestSeatsWhoseForwardersFreezeAreSentWhatTheyMissed(t *testing.T) {
 	t.Parallel()
 	for after := time.Duration(0); after < time.Second; after += 200 * time.Millisecond { // in each part of a round
 		b := newBusyShard(t, 0)
-		b.Roster = b.Roster.Next()
-		for i, node := range b.Roster.Nodes {
-			if b.Roster.Nodes[i].Site = "near"; node.Role == roster.Certifier {
-				b.Roster.Nodes[i].Site = "far-" + strconv.Itoa(node.Index/2)
-			}
-		}
-		forwarders := map[string]bool{}
-		b.load(2 * time.Second)
-		b.meddle = func(p *simloop.Packet) {
-			if _, ok := p.Message.(*wire.Forwarded); ok {
-				forwarders[p.From.Name] = true
-			}
-		}
-		if b.load(time.Second + after); len(forwarders) != 2 {
-			t.Fatalf("the forwarders are %v", forwarders)
-		}
-		b.meddle = func(p *simloop.Packet) { p.Drop = forwarders[p.From.Name] || forwarders[p.To.Name] }
+		frozen := b.withForwarders()
+		b.load(after)
+		b.meddle = func(p *simloop.Packet) { p.Drop = frozen[p.From.Name] || frozen[p.To.Name] }
 		b.noneMissesARound()
+	}
+}
+
+func TestSeatsWhoseForwardersFreezeAreSentTwoSlicesAtOnce(t *testing.T) {
+	t.Parallel()
+	b := newBusyShard(t, 0)
+	frozen, answerProbes := b.withForwarders(), true
+	b.load(800 * time.Millisecond) // so that some of a slice is attested, and the next goes to the same five
+	type copyOf struct {
+		step wire.StepID
+		to   string
+	}
+	missing := map[copyOf]bool{}
+	b.meddle = func(p *simloop.Packet) {
+		p.Drop = frozen[p.From.Name]
+		switch m := p.Message.(type) {
+		case *wire.Echo:
+			p.Drop = p.Drop && !answerProbes
+		case *wire.SliceNeed: // so that they get only what they are sent unasked
+			p.Drop = true
+		case *wire.Expect:
+			if m.Part != nil && answerProbes {
+				missing[copyOf{m.Part.StepID, p.To.Name}] = true
+			}
+		case *wire.SlicePart:
+			delete(missing, copyOf{m.StepID, p.To.Name})
+		}
+	}
+	if b.load(1200 * time.Millisecond); len(b.replica(b.leader(0)).ledger.Overlays()) < 2 || len(missing) == 0 {
+		t.Fatalf("no two slices wait, with these missing: %v", missing)
+	}
+	answerProbes = false
+	if b.load(500 * time.Millisecond); len(missing) > 0 {
+		t.Errorf("these were not sent again: %v", missing)
 	}
 }

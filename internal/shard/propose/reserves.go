@@ -224,8 +224,12 @@ func (s *slice) bypassForwarders() {
 		if s.staff.bypassed.Add(r.neighbourSeat); s.staff.late.Has(r.neighbourSeat) {
 			s.p.staffing.rota.barForwarding(r.seat, r.neighbourSeat, s.p.env.Elapsed())
 		}
-		if s.reached[r.neighbourSeat] < len(s.steps) {
-			s.p.resendParts(r.neighbourSeat, s.outbox.sentFrom(uint8(s.reached[r.neighbourSeat])))
+		if s.reached[r.neighbourSeat] == len(s.steps) {
+			continue
+		}
+		// Nobody forwards the slice after this, so it happens once. The pace of resendParts would leave out the next round's slice.
+		for _, part := range s.outbox.sentFrom(uint8(s.reached[r.neighbourSeat])) {
+			s.p.env.Send(r.neighbour, part)
 		}
 	}
 }
