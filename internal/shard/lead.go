@@ -121,7 +121,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		meters.AdmitLimit.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
-			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: late || work.Unready || r.gauges.Flooded(now)})
+			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: late || work.Unready})
 		}
 	}
 	self, _ := r.env.Roster().Node(r.env.Name)

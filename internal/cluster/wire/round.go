@@ -123,7 +123,7 @@ type Cosignature struct {
 // the leader how far away the sequencer is, and whether the trouble is its own.
 type Pulse struct {
 	Sent time.Duration // by the leader's clock
-	Late bool          // or in time only because it refuses spends
+	Late bool
 }
 
 // PulseAnswer answers a Pulse.
