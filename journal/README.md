@@ -38,7 +38,7 @@ If you read only five, read these:
 | Followers' checks of signatures | Only small entries, and others on doubt | Checking all; checking a sample | [checking-on-doubt](checking-on-doubt.md) |
 | Certifying a round | Ballots with prepare, lock and commit votes | One signature a round, which cannot survive a failed attempt | [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md) |
 | Who chooses a cut | The shard signs its whole share of the round | Voters comparing it with their marks; putting it in the attestation | [signed-cuts](signed-cuts.md) |
-| The work at a round's close | Build and attest the slice in steps while the round is open | An early witness, and the final one as a difference | [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md), [lost-last-steps](lost-last-steps.md) |
+| The work at a round's close | Build and attest the slice in steps while the round is open | An early witness, and the final one as a difference | [steps](steps.md), [attestations](attestations.md), [skipped-rounds](skipped-rounds.md), [late-closes](late-closes.md), [lost-last-steps](lost-last-steps.md), [a-shorter-tail](a-shorter-tail.md) |
 | Who checks a slice | Five certifiers, with two in reserve, and one copy for each distant site | All seven; five with no reserve, which nearly doubled the p99 when two froze; three attestations | [five-seats-check](five-seats-check.md), [bytes-between-sites](bytes-between-sites.md) |
 | Who sequences | Any replica of the first shards, under the certifiers' lease | Shard 0's leader; certifiers taking turns | [a-sequencer-on-a-lease](a-sequencer-on-a-lease.md), [the-records-quorums](the-records-quorums.md) |
 | Batching a busy shard's log | Nine timed batches a round | Larger entries, which lengthened the p99 | [timed-batches](timed-batches.md) |

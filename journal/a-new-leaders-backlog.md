@@ -64,7 +64,7 @@ The figures above were made with both patched, and the scenarios still have them
 ## Left
 
 - A new sequencer's second round closes as its first is sealed, and the extra round 150 ms later, so both take little of a backlog. Spacing them by half a round was not tried.
-- In a step from idle to 300,000 a second on many machines, one leader of twelve had lost a fifth of its cores. It refused 80,000 spends and kept the lead beside an idle follower, since a rise in the load excuses a leader. That the other shards kept up would show that the load was not the cause. No rule uses that yet.
+- In a step from idle to 300,000 a second on many machines, one leader of twelve had lost a fifth of its cores. It refused 80,000 spends and kept the lead beside an idle follower, since a rise in the load excuses a leader. [The other shards now show](a-shorter-tail.md#a-leader-that-is-short-of-cores) that the load is not the cause.
 
 ## A spend that is sent as its shard dies, in short rounds
 
