@@ -71,3 +71,5 @@ The figures above were made with both patched, and the scenarios still have them
 In rounds of 250 ms, a checker saw such spends end *unknown*, with their proofs up to 15 s late. This is traced from its summary and the code, and not replayed.
 
 The gateway reported the expiry on time, 3.2 s after the send. But the client had by then asked a second gateway, which holds a spend for 4 s while a shard has no leader, and could still have it logged. A client waits only a round and 250 ms for such a try to end, and then rightly says *unknown*. At one second the deadline comes long after those 4 s. The late proof is that of the next send, which waited for the shard's return. Waiting out the other gateway's 4 s in both SDKs would close it.
+
+A replay on a simulated clock did not show it. It killed a shard's replicas under 40 wallets and three gateways, by each carrier. Most were certified, proved expired within 2.7 s, or refused. One to five, sent in the last 50 ms, ended *unknown* at their timeout, as is right if they were never accepted. So the cause above is unconfirmed, and the clients are unchanged.
