@@ -131,10 +131,7 @@ func (r *run) replaceCertifier() {
 	if m == nil || m.lie != honest && m.lie != replays || r.plan.mode == third || r.plan.mode == twoFaced {
 		return
 	}
-	r.injected("certifier-replaced", m)
-	r.rekey(m)
-	committee := r.Roster.Committee()
-	r.storm.committees[committee.Hash()] = committee
+	r.replaceSeat(m)
 	for range r.Rand().IntN(3) {
 		r.later(r.between(0, 4*time.Second), func() {
 			if leader := r.sequencer(); leader != nil {
@@ -142,4 +139,17 @@ func (r *run) replaceCertifier() {
 			}
 		})
 	}
+}
+
+func (r *run) replaceSeat(m *machine) {
+	r.injected("certifier-replaced", m)
+	r.rekey(m)
+	committee := r.Roster.Committee()
+	r.storm.committees[committee.Hash()] = committee
+}
+
+// inOffice reports whether the committee that the operator wants has certified a round.
+func (r *run) inOffice() bool {
+	committee, _ := r.rounds.verifier.Committee(r.rounds.chain[r.rounds.issued].Header.Epoch)
+	return committee == r.Roster.Committee()
 }

@@ -48,15 +48,10 @@ func (r *run) startForkers() {
 // replaceHonestSeat replaces one seat at a time, and the one that has sat longest first.
 func (r *run) replaceHonestSeat() {
 	honestSeats := r.machinesWhere(func(m *machine) bool { return m.certifies() && m.lie == honest })
-	inOffice, _ := r.rounds.verifier.Committee(r.rounds.chain[r.rounds.issued].Header.Epoch)
-	if inOffice != r.Roster.Committee() || slices.ContainsFunc(honestSeats, func(m *machine) bool { return m.loss != nil && !m.ready() }) {
+	if !r.inOffice() || slices.ContainsFunc(honestSeats, func(m *machine) bool { return m.loss != nil && !m.ready() }) {
 		return
 	}
-	m := honestSeats[int(r.rounds.verifier.Epoch())%len(honestSeats)]
-	r.injected("certifier-replaced", m)
-	r.rekey(m)
-	committee := r.Roster.Committee()
-	r.storm.committees[committee.Hash()] = committee
+	r.replaceSeat(honestSeats[int(r.rounds.verifier.Epoch())%len(honestSeats)])
 }
 
 // keysOf returns the seats of an epoch whose keys the liars hold, and those keys. They

@@ -21,7 +21,11 @@ func init() { addStory(RivalBranches, story{plan: (*plan).planRivalBranch}) }
 func (p *plan) planRivalBranch(uint64) {
 	p.planSound(10*time.Second, func(r *run) {
 		shard := r.anyShard()
-		r.once(func() bool { return r.leader(shard) != nil }, func() { r.forgeBranch(r.leader(shard)) })
+		r.once(func() bool { return r.leader(shard) != nil }, func() {
+			liar := r.leader(shard)
+			r.forgeBranch(liar, 0)
+			r.later(750*time.Millisecond, func() { r.stopForGood(liar) })
+		})
 	})
 	p.replicas = 3
 }
@@ -34,9 +38,11 @@ type rivalBranch struct {
 	entries      []wal.Entry // empty, and consecutive
 	overt        bool        // it has stopped marking the true log
 	notes        []fence.SeatNote
+	missers      []int
 }
 
-func (r *run) forgeBranch(liar *machine) {
+// forgeBranch takes 750 ms. At least so many seats miss the true marks, and so note the rival.
+func (r *run) forgeBranch(liar *machine, leastMissers int) *rivalBranch {
 	followers := slices.DeleteFunc(r.replicas(liar.id.Shard), func(m *machine) bool { return m == liar })
 	b := &rivalBranch{run: r, liar: liar, victim: oneOf(r.Rand(), followers...)}
 	r.injected("branch-forged", liar, b.victim)
@@ -44,7 +50,7 @@ func (r *run) forgeBranch(liar *machine) {
 
 	// No round may take the true entries meanwhile, as that would bind them. Two seats may miss their marks.
 	r.raise(r.plan.stormTime, &r.storm.widespread)
-	missers := r.Rand().Perm(proof.CommitteeSize)[:r.Rand().IntN(3)]
+	b.missers = r.Rand().Perm(proof.CommitteeSize)[:max(r.Rand().IntN(3), leastMissers)]
 	r.meddle(2*time.Second, func(p *simloop.Packet) {
 		to, _ := r.Roster.Node(p.To.Name)
 		switch seen := p.Message.(type) {
@@ -52,7 +58,8 @@ func (r *run) forgeBranch(liar *machine) {
 			p.Drop = p.From == liar.Node
 		case *fence.Note:
 			if p.From == liar.Node && !b.isForged(seen.Mark.Link) {
-				b.claim, p.Drop = seen.Claim, b.overt || slices.Contains(missers, to.Index)
+				b.claim = either(b.overt, b.claim, seen.Claim)
+				p.Drop = b.overt || slices.Contains(b.missers, to.Index)
 			}
 		case *shardlog.Append:
 			if p.From == liar.Node && p.To == b.victim.Node && !r.storm.falseAppends[seen] {
@@ -68,12 +75,11 @@ func (r *run) forgeBranch(liar *machine) {
 			}
 		}
 	})
-	ownShard := func(subtree uint8) bool { return r.gateway.cut.Owner(subtree).Shard == liar.id.Shard }
 	for wait := time.Duration(0); wait < 300*time.Millisecond; wait += 100 * time.Millisecond {
-		r.later(wait, func() { r.gateway.spend(r.gateway.fresh(ownShard)) })
+		r.later(wait, func() { r.spendIn(liar.id.Shard) })
 	}
 	r.later(600*time.Millisecond, b.lengthen)
-	r.later(750*time.Millisecond, func() { r.stopForGood(liar) })
+	return b
 }
 
 func (b *rivalBranch) isForged(link proof.Hash) bool {
@@ -116,7 +122,7 @@ func (b *rivalBranch) lengthen() {
 }
 
 func (b *rivalBranch) append(after wal.Entry, entryTerm uint64) {
-	lie := &shardlog.Append{Term: after.Term, AfterTerm: after.Term, After: after.Index, Previous: after.Link, EntryTerm: entryTerm, Mark: after.Index}
+	lie := &shardlog.Append{Term: max(after.Term, entryTerm), AfterTerm: after.Term, After: after.Index, Previous: after.Link, EntryTerm: entryTerm, Mark: after.Index}
 	b.storm.falseAppends[lie] = true
 	b.send(lie, b.victim.Name)
 }

@@ -44,8 +44,9 @@ type Marker struct {
 
 	acks []Ack // from the last mark on, by index and replica
 
-	tally    tally
-	repeated uint64 // the last index that was sent again for five notes of different generations
+	firstRoster *roster.Roster // no key of a proof is retired while this one is in force
+	tally       tally
+	repeated    uint64 // the last index that was sent again for five notes of different generations
 
 	vouched [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
 	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
@@ -53,7 +54,10 @@ type Marker struct {
 
 // NewMarker returns the marker of the leader that was granted claim, and whose term opens with this entry.
 func NewMarker(env loop.Env, claim Claim, opening Tip) *Marker {
-	return &Marker{env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards())), tally: tally{env: env, shard: claim.Shard, tips: stretch{opening}}}
+	return &Marker{
+		env: env, claim: claim, spacing: spacingAmong(len(env.Roster().Shards())),
+		firstRoster: env.Roster(), tally: tally{env: env, shard: claim.Shard, tips: stretch{opening}},
+	}
 }
 
 // Extend takes the digest of the term's next entry.
@@ -198,11 +202,12 @@ func (m *Marker) Proof() *Proof { return m.tally.widened() }
 // Witnessed reports whether five certifiers noted a mark sent within WitnessWindow.
 func (m *Marker) Witnessed() bool { return m.env.Elapsed() < fifthHighest(m.vouched) }
 
-// Stranded reports whether five certifiers answer, fewer note the marks, and the proof needs a key that has since been
-// retired. A seat that is far behind can then skip to no mark of this term. It needs no proof to note a later term's.
+// Stranded reports whether five certifiers answer, and the proof needs a key that has since been retired. No follower
+// then takes it, and a seat that is far behind can skip to no mark of this term. It needs no proof to note a later term's.
 func (m *Marker) Stranded() bool {
+	nodes := m.env.Roster()
 	answered := fifthHighest(m.heard) > m.env.Elapsed()-WitnessWindow+Silence(m.env.Network.RoundLength)
-	return answered && !m.Witnessed() && m.Proof().Marked(m.env.Network.ID, m.env.Roster(), m.claim.Shard, m.tally.tips.linkAt) < m.Marked()
+	return answered && nodes != m.firstRoster && m.Proof().Marked(m.env.Network.ID, nodes, m.claim.Shard, m.tally.tips.linkAt) < m.Marked()
 }
 
 // DuesNoted reports whether five certifiers have noted a mark that came with dues.

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
 // turncoat is a leader that has just had an entry marked, and from then on lies. Seats 5 and 6 lack that
@@ -155,14 +156,19 @@ func (c *turncoat) trace(r *replica, b branch) {
 	r.log.Handle(c.self, t)
 }
 
-// leave ends the liar, and requires that the other two go on with the entry.
-func (c *turncoat) leave() {
-	c.t.Helper()
+// dismiss ends the liar, and lets the other two stand.
+func (c *turncoat) dismiss() {
 	c.Node(c.self.Name).Kill()
 	for _, r := range []*replica{c.holder, c.other} {
 		r.ineligible = false
 		r.log.SetEligible(true)
 	}
+}
+
+// leave ends the liar, and requires that the other two go on with the entry.
+func (c *turncoat) leave() {
+	c.t.Helper()
+	c.dismiss()
 	c.commit(1)
 	c.converge()
 }
@@ -247,6 +253,17 @@ func TestALeaderCannotUndoWhatItsOwnTermMarked(t *testing.T) {
 			c.leave()
 		})
 	}
+}
+
+// Two seats note a longer rival, and a third hears of it as it starts. No log then reaches five grants.
+func TestOpenAShardOutlivesARivalThatARestartedSeatHearsOf(t *testing.T) {
+	c := newTurncoat(t)
+	rival := c.before.longer("rival", 3)
+	c.feed(c.other, rival)
+	c.mark(rival, nil, 5, 6)
+	c.certifiers[0].Handler.(certifier).Merge(5, c.certifiers[5].Handler.(certifier).Export())
+	c.dismiss()
+	known.Check(t, c.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "the shard has no leader after 30 s")
 }
 
 // The entry is the first of its term, so Raft would let one of the term before replace it.

@@ -31,7 +31,8 @@ type leadState struct {
 
 	confirmations confirmations
 
-	unwitnessed int // ticks
+	unwitnessed int  // ticks
+	stranded    bool // see reviewProof
 	yieldEnd    time.Duration
 	candidates  []int // the followers that it yields to
 }
@@ -100,11 +101,11 @@ func (l *Log) tickLeader() {
 	if s.ticks%heartbeatTicks == 0 {
 		l.probeFollowers()
 	}
-	l.heedRumour()
-	if l.leading != s {
-		return
+	for _, review := range []func(){l.heedRumour, l.reviewProof, l.continueYield} {
+		if l.leading == s {
+			review()
+		}
 	}
-	l.continueYield()
 }
 
 // requestMark passes Raft's commit index to the marker, once it is of this term. A yield

@@ -25,7 +25,8 @@ func (l *Log) authorised(peer int, s *Signal) bool {
 	}
 	t := s.Mandate
 	shown := t != nil && t.Claim.Term == s.Term && t.Claim.Owner() == l.names[peer]
-	if shown && !l.mandated(peer, s.Term) && t.Attested(l.env.Network.ID, l.rosterWithCommittee()) {
+	lacksGrants := len(l.mandates[peer].Grants) < proof.Quorum && !l.opened(peer) // the roster may have their keys by now
+	if shown && (!l.mandated(peer, s.Term) || lacksGrants) && t.Attested(l.env.Network.ID, l.rosterWithCommittee()) {
 		l.mandates[peer] = t.Verified(l.env.Network.ID, l.rosterWithCommittee())
 	}
 	return l.mandated(peer, s.Term)

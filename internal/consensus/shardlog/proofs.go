@@ -13,6 +13,22 @@ import (
 // maxProofs bounds those that wait for their entries, which they overtake. Beyond it the newest gives way.
 const maxProofs = 64
 
+// renewTicks is how long the seats get to renew a proof that needs a retired key.
+const renewTicks = 20
+
+// reviewProof ends a term whose proof stays of no use to others. It does not wait for the
+// marks to go unanswered, since two liars can make up five answers with old or false notes.
+func (l *Log) reviewProof() {
+	s := l.leading
+	if s.ticks%renewTicks != 0 {
+		return
+	}
+	before := s.stranded
+	if s.stranded = s.marker.Stranded(); s.stranded && before {
+		l.stepDown("the proof of its last mark needs a retired key")
+	}
+}
+
 // sendProof follows each mark, and each heartbeat whose answer shows that a follower lacks one.
 func (l *Log) sendProof(peer int) {
 	if p := l.leading.marker.Proof(); p != nil {

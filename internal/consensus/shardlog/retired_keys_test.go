@@ -105,3 +105,50 @@ func TestALeaderWhoseProofIsRetiredStaysWhileThreeSeatsAreDown(t *testing.T) {
 		t.Fatalf("it has stepped down\n%s", s.describe())
 	}
 }
+
+// As above, but two seats lie. They helped to mark the last entry, and answer each later mark with their note of that one.
+func TestLiarsThatRepeatOldNotesKeepNoStrandedTermAlive(t *testing.T) {
+	s, a, _, _ := settled(t)
+	s.Hook = func(p *simloop.Packet) { p.Drop = p.To == s.certifiers[5] || p.To == s.certifiers[6] }
+	s.commit(40)
+	term, last := a.term, a.log.Marked().Index
+	s.retire(0)
+	s.Hook = func(p *simloop.Packet) {
+		if n, is := p.Message.(*fence.Noted); is && n.Term == term && (p.From == s.certifiers[1] || p.From == s.certifiers[2]) {
+			p.Message = &fence.Noted{Term: term, Index: last, Sent: n.Sent}
+		}
+	}
+	e := s.propose(a)
+	s.await("a mark", 10*time.Second, func() bool { return s.marked(e) })
+	s.converge()
+}
+
+// The follower first sees the term's grants under a roster that lacks one of their keys. Two more are liars', and name no mark.
+func TestAFollowerCountsAGrantOnceItsRosterHasTheKey(t *testing.T) {
+	s, a, b, c := settled(t)
+	b.Kill()
+	stale := s.Roster
+	s.retire(0)
+	s.certifiers[5].Kill()
+	s.certifiers[6].Kill()
+	s.Hook = func(p *simloop.Packet) {
+		if m, is := p.Message.(*fence.Granted); is && (m.Grant.Seat == 1 || m.Grant.Seat == 2) {
+			grant := fence.SignGrant(s.Network.ID, p.From.Key, m.Claim, m.Generation, m.Grant.Seat, fence.Mark{}, nil)
+			p.Message = &fence.Granted{Claim: m.Claim, Grant: grant, Generation: m.Generation}
+		}
+	}
+	a.Restart()
+	s.commit(1)
+	leader := s.leader()
+	b.Roster = stale
+	b.Restart()
+	s.Run(time.Second)
+	b.Roster = nil
+	if leader == a {
+		c.Kill()
+	} else {
+		a.Kill()
+	}
+	s.commit(1)
+	s.converge()
+}

@@ -94,12 +94,9 @@ func (l *Log) heedRumour() {
 		return
 	}
 	s.unwitnessed++
-	long := s.unwitnessed >= rumourTicks
-	if long && r.rumoured > l.Claim().Term {
+	if s.unwitnessed >= rumourTicks && r.rumoured > l.Claim().Term {
 		r.giveWay()
 		l.noteLaterTerm()
 		l.stepDown("marks are being refused for a later term")
-	} else if long && s.marker.Stranded() {
-		l.stepDown("the proof of its last mark needs a retired key")
 	}
 }
