@@ -34,7 +34,7 @@ If you read only five, read these:
 | Replicas that return on old disks | Raft, with the certifiers storing each term and commit point | Requiring the highest mark of all, which one unfinished mark would turn into an outage | [log](log.md), [replica](replica.md) |
 | Old keys and huge terms | One certifier is believed only about current keys, and no term passes the clock | A fixed highest term; never believing an old key | [former-keys-and-terms](former-keys-and-terms.md), [forgetting-former-keys](forgetting-former-keys.md) |
 | A leader that lies | Marks name a running hash of the log, and certifiers sign their acknowledgements | A sum of hashes; a second phase on every spend; both followers acknowledging | [marks-bind-the-entries](marks-bind-the-entries.md), [a-leaders-own-term](a-leaders-own-term.md), [marks-and-signers](reviews/marks-and-signers.md) |
-| Retired keys in a shard's election | Only current keys vouch for a mark, and a leader steps down if that strands anyone | An election in every shard at each replacement; three or four current keys in a proof | [retired-keys-and-marks](retired-keys-and-marks.md) |
+| Retired keys in a shard's election | Only current keys vouch for a mark, and a leader steps down if that strands anyone | An election in every shard at each replacement; three or four current keys in a proof | [retired-keys-and-marks](retired-keys-and-marks.md), [retired-keys-and-the-losses](reviews/retired-keys-and-the-losses.md) |
 | Followers' checks of signatures | Only small entries, and others on doubt | Checking all; checking a sample | [checking-on-doubt](checking-on-doubt.md) |
 | Certifying a round | Ballots with prepare, lock and commit votes | One signature a round, which cannot survive a failed attempt | [certification](certification.md), [locks-and-clocks](locks-and-clocks.md), [failed-attempts](failed-attempts.md) |
 | Who chooses a cut | The shard signs its whole share of the round | Voters comparing it with their marks; putting it in the attestation | [signed-cuts](signed-cuts.md) |

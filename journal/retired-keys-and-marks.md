@@ -12,7 +12,7 @@ The cure was thought to be an election in every shard whenever a seat changes ha
 | | Needs no grants once it has vouched for an entry of the term. So a replacement changes nothing for one that keeps up |
 | A follower or a seat | Counts only present keys' notes in a proof. The leader already renewed its proof in each generation |
 | A leader | Steps down if a follower says that it cannot go on, and a grant is retired |
-| | Steps down if five seats answer, fewer note its marks for 2 s, and its proof needs a retired key. A seat that cannot skip now answers *heard*, where it was silent |
+| | Steps down if five seats answer, and its proof has needed a retired key for a second or two. A seat that cannot skip now answers *heard*, where it was silent |
 
 The first three only take less on trust, so they cannot lose an entry. The last two keep the shard going. The last needs a seat that is far behind, beside a vacant one and a dead one. A leader that too few seats answer stays, so that it can refuse spends.
 
@@ -34,4 +34,4 @@ A lying replica and a *sitting* liar's grant can still replace a marked entry. S
 
 ## Evidence
 
-`shardlog/retired_keys_test.go` plays both attacks, and each reason to step down or stay. `test/planted/retired_keys.go` takes each rule away. `test/model` finds the loss if a retired key's grant counts, but has neither forged proofs nor the reasons to step down. No theme of the simulation plays the attack: themes 7, 19 and 107 replace seats under faults, and show only that shards go on.
+`shardlog/retired_keys_test.go` plays both attacks, and each reason to step down or stay. `test/planted/retired_keys.go` takes each rule away. `test/model` finds the loss if a retired key's grant counts, but has neither forged proofs nor the reasons to step down. A [second reading](reviews/retired-keys-and-the-losses.md) found two ways to stop a shard, and added the simulation's themes 133 and 134.

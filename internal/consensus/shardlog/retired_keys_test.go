@@ -7,7 +7,9 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/test/known"
 )
 
 // retire gives a seat a new key, and returns the old.
@@ -20,21 +22,35 @@ func (s *shard) retire(seat int) ed25519.PrivateKey {
 	return retired
 }
 
-func TestALiarWithARetiredKeyReplacesNoMarkedEntry(t *testing.T) {
-	c := newTurncoat(t)
+// opensTermOnARival has two seats note a rival of the entry, and adds a grant of seat 0 that names
+// it too, under the key that steal returns. It reports whether a follower acknowledges the new term.
+func (c *turncoat) opensTermOnARival(steal func() ed25519.PrivateKey) bool {
 	rival := c.before.longer("rival", 1)
 	c.feed(c.other, rival)
 	c.mark(rival, nil, 5, 6)
-	retired := c.retire(0)
+	key := steal()
 	c.showOnly(0, 1, 2, 5, 6)
 	tip := rival.tip()
-	c.mandate.Grants[0] = fence.SignGrant(c.Network.ID, retired, c.mandate.Claim, c.mandate.Generation, 0, fence.Mark{Term: tip.Term, Index: tip.Index, Link: tip.Link}, &tip)
+	c.mandate.Grants[0] = fence.SignGrant(c.Network.ID, key, c.mandate.Claim, c.mandate.Generation, 0, fence.Mark{Term: tip.Term, Index: tip.Index, Link: tip.Link}, &tip)
 	opened := rival.with(c.term, nil)
 	c.feed(c.other, opened[1:])
-	if _, acked := c.acks[opened.tip()]; acked {
-		t.Fatal("a follower acknowledges a new term after the rival, and so the seats would mark that")
+	_, acked := c.acks[opened.tip()]
+	return acked
+}
+
+const rivalIsOpened = "a follower acknowledges a new term after the rival, and so the seats would mark that"
+
+func TestALiarWithARetiredKeyReplacesNoMarkedEntry(t *testing.T) {
+	c := newTurncoat(t)
+	if c.opensTermOnARival(func() ed25519.PrivateKey { return c.retire(0) }) {
+		t.Fatal(rivalIsOpened)
 	}
 	c.leave()
+}
+
+func TestOpenALiarBesideALyingSeatReplacesNoMarkedEntry(t *testing.T) {
+	c := newTurncoat(t)
+	known.Check(t, !c.opensTermOnARival(func() ed25519.PrivateKey { return c.certifiers[0].Key }), rivalIsOpened)
 }
 
 // The shard's own checks fail the test if any replica reads the rival.
@@ -149,6 +165,30 @@ func TestAFollowerCountsAGrantOnceItsRosterHasTheKey(t *testing.T) {
 	} else {
 		a.Kill()
 	}
+	s.commit(1)
+	s.converge()
+}
+
+// A learner vouches for nothing that it copies. Three of the term's grants are retired when it takes a replica's place.
+func TestAFollowerWithOnlyCopiedEntriesGetsANewTerm(t *testing.T) {
+	s, a, b, c := settled(t)
+	for _, g := range a.log.leading.mandate.Grants[:3] {
+		s.retire(int(g.Seat))
+		s.commit(1)
+	}
+	s.converge()
+	s.sever(b)
+	e := s.commit(1)
+	b.log.wal.Append(wal.Entry{Position: e.Position, Data: e.Data, Sum: disk.Checksum(0, e.Data)}.LinkedTo(b.log.wal.Link(e.Index - 1)))
+	b.log.rebuild()
+	b.log.settle()
+	s.Run(100 * time.Millisecond)
+	b.Restart()
+	c.Kill()
+	s.Heal()
+	term := a.term
+	s.propose(a)
+	s.await("a new term", 10*time.Second, func() bool { return s.leader() != nil && s.leader().term > term })
 	s.commit(1)
 	s.converge()
 }
