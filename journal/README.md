@@ -140,7 +140,7 @@ These entries time the code of their day. [Performance](../docs/reference/perfor
 | Subject | Entries |
 |---|---|
 | Many machines | [where-the-time-goes](where-the-time-goes.md), [the-target-on-many-machines](the-target-on-many-machines.md), [where-a-calm-wait-goes](where-a-calm-wait-goes.md), [four-sites-on-many-machines](four-sites-on-many-machines.md), [scale-out](scale-out.md), [past-runs](past-runs.md), [earlier-figures](earlier-figures.md) |
-| One machine | [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [no-slower-than-the-release](no-slower-than-the-release.md) |
+| One machine | [baseline](baseline.md), [peak](peak.md), [less-work](less-work.md), [other-paths](other-paths.md), [real-traffic](real-traffic.md), [no-slower-than-the-release](no-slower-than-the-release.md), [against-the-seventh-release](against-the-seventh-release.md) |
 | A gateway's cost | [roofline](roofline.md), [gateway-cycles](gateway-cycles.md), [a-phones-spend](a-phones-spend.md), [a-gateway-near-its-sockets](a-gateway-near-its-sockets.md) |
 | Replicas' and certifiers' cost | [replica-cycles](replica-cycles.md), [what-replicas-and-seats-cost](what-replicas-and-seats-cost.md), [cheaper-replicas-and-seats](reviews/cheaper-replicas-and-seats.md), [a-loaded-wide-network](a-loaded-wide-network.md), [threads-for-the-close](threads-for-the-close.md) |
 | A spend's whole cost | [what-a-spend-costs-now](what-a-spend-costs-now.md), [the-cost-of-one-more-spend](the-cost-of-one-more-spend.md) |

@@ -56,3 +56,22 @@ Its phones retried 15 times each, and the other shards got 48% of their share in
 ## Left
 
 On streams, with all the shard's nodes on one core, 3.3 C certified 73 to 101%, and 31% in a run on another machine that we could not trace. Refusals took 0.4 to 2.5 s at p99. Each waits for a follower's word that the state has no accepted spend, or for the leader's queue of signatures, and both had no core to spare.
+
+## On 32 cores, with optimised builds
+
+`benchmarks/on-sale.sh` ran once at 2fd7e0a1, on Zen 3 cores. [The manual](../docs/reference/performance.md#overload) has the marks. None of the misses below has a traced cause.
+
+| 3.3 C or 10 C for a minute | Offered | Refused | Unknown, with rivals | Worst 10 s, % of C | The same, without spends that were refused first | The gateway's peak, MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| Streams | 1,137,787 | 676,072 | 1,191 | 82 | 70 | 393 |
+| Streams, 10 C | 3,557,628 | 3,197,761 | 2,553 | 91 | 50 | 429 |
+| Calls | 614,851 | 500,454 | 1,092 | 34 | 27 | 962 |
+| Datagrams | 297,090 | 130,671 | 1,306 | 145 | 128 | 410 |
+
+- **On streams, admission swings.** In the seconds that we sampled, the admitted rate ran from 1,000 to no limit, and proofs from none to 22,000. Refusals were slowest in the first 15 s.
+- **By calls,** about 1,200 a second were certified throughout, though clients held back four fifths of the spends themselves. The core was full, and the gateway had half of it.
+- **By datagram, the search for C went a long way down.** 2,942 a second were tried first, after a rung of 10 s had been carried. Over a minute, 437 spends were refused at 2,009 a second, 1,861 at 1,661, and 25 at 1,510, with the core about 70% busy. Only 1,372 had no refusal.
+- **The same search collapsed on a disturbed host.** Offered 1,847 and 2,032 a second, the servers certified 509 and 1,081, with their core 80% busy. Three rungs in which `bench` ran late gave 381 to 810.
+- **The line's pace swings.** It went from 1,785 a second to 661 and then 2,838, so the line read 27, 204, 81 and 150 s long within its first minute. Phones that were told a long wait slept through their turns, we suppose, which would explain the 85 s out of order. Each phone knocked 4.1 times and repeated 0.8. That pass was the disturbed one.
+- The pass with narrow links was cut off after 15 minutes, most of them spent on that search.
+- The outage of 10 s at 0.8 C refused 16,210 spends and left 5,225 unknown, of 126,374.

@@ -225,3 +225,64 @@ These are from before this release, on a quiet 32-core AMD EPYC (Zen 3). It has 
 | WebSocket; gRPC streams, on an empty tree | p99 1,068; 1,093 ms, on 2.2; 3.8 cores of gateways |
 | `--round 250ms`, 20M leaves | p50 220 ms, p99 324 ms |
 | One replica's fresh tree under 2 GiB, at 50,000 a second | p99 1,170 ms at 438M leaves; *full* at 439M |
+
+## The sixth and seventh releases
+
+### With `up`'s defaults, at aae22def
+
+Every node and `bench` shared 32 cores, with the archive on.
+
+    keelstone up --dir net
+    keelstone bench --network net/network.json --rate 30000 --duration 20s
+
+In three runs the p99 was 1,132, 1,050 and 1,055 ms, and no spend was refused. The first was disturbed by its host. [The sixth release did the same](cost-of-the-fixes.md).
+
+### 200M leaves, at eb3be7e
+
+One virtual machine ran all the nodes and `bench`, with the archive on. It has 32 AMD EPYC (Zen 5) cores with AVX-512 IFMA, 125 GiB and one disk. Its host is shared, so its cores' speed varies by a quarter.
+
+    go build -o bin/keelstone ./cmd/keelstone
+    go run ./benchmarks/run -up '--leaves 200000000 --gateways 3 --memory-cap 2GiB' -rate 150000 -duration 25s load
+
+That takes 60 GB of disk. In one run of eb3be7e the p50 was 829 ms and the p99 **1,308 ms**, with none refused. The replicas took 6.8 cores, the certifiers 5.1, the gateways 3.7 and `bench` 7.7.
+
+### Without IFMA, at 851f436
+
+The next are from 32 Zen 3 cores, which lack IFMA. Their host was busy in the second and third runs.
+
+| Three runs of each | | 90694c0 | 851f436 |
+|---|---|---|---|
+| One shard, 60,000 a second | p99, ms | 1,096, 1,106, 1,628 | 1,057, 1,157, 1,098 |
+| | Servers' µs a spend | 251, 275, 332 | 177, 262, 230 |
+| 24 shards, 30,000 a second | p99, ms | Endless in all | 1,160, 2,642, 1,551 |
+| 24 shards, idle | Servers' cores | 18.7, 19.4, 21.0 | 3.8, 6.8, 5.4 |
+| `phones`, 10,000 a second, two runs | Gateway's µs a spend | 206, 299 | 207, 283 |
+
+[The journal](threads-for-the-close.md) says where the time goes.
+
+### Surges, at 46bc19b
+
+At 46bc19b, all the servers shared two Zen 3 cores, with `bench` on six others. Certification took 1.5 s, and a fifth of the clients were impatient. Capacity is the highest calm rate, measured once, so a surge can certify more. Each cell has three runs, and surges lasted a minute.
+
+    go build -tags faults -o bin/keelstone ./cmd/keelstone
+    go run ./benchmarks/run -up '--leaves 1000000' -server-cores 0-1 -load-cores 2-7 -rate 9000 -duration 60s overload
+
+| Surge | Certified with no refusal, % of capacity | Calm after, s | Refusals' p99, s |
+|---|---|---|---|
+| Fourfold, on streams | 110, 112, 113 | 5, 1, 2 | 1.7, 1.8, 1.2 |
+| Tenfold, on streams | 79, 78, 103 | 9, 8, 9 | |
+| Fourfold, by single calls | 122, 112, 140 | 7, 4, 2 | 0.7, 1.3, 0.7 |
+
+At four fifths of capacity, full service returned 3 to 4 s after certification had failed for 10 s. Nothing was refused for a failure of 2 s, a killed leader, slow seats or another caller's flood. [The journal](overload-against-the-release.md) compares these with the fifth release.
+
+### Upgrades
+
+The one machine switches programs, back, and forward again, and then finishes. A certifier, a replica and a gateway are dead throughout. The step prints each pause, and fails if one reaches 3 s, a spend is refused or lost, or the promise checker objects.
+
+    go build -tags nextrelease -o bin/keelstone-next ./cmd/keelstone
+    go run ./benchmarks/run -up '--leaves 200000000 --gateways 3 --memory-cap 2GiB' -rate 40000 -duration 2m upgrade
+
+| A second | Longest gap between rounds at each step, s | Refused | Unknown |
+|---|---|---|---|
+| 40,000, with 20M leaves for 90 s on 32 AMD cores, at 18a8f908 | Under 3 in two runs of three, and 3.09 at one step of the third | 0 | 0 |
+| 100,000, in one run at d626f01 | 6.3, 2.9, 3.1, 3.9 | 1.8% | 496 |
