@@ -92,7 +92,7 @@ These stay on the strength of a unit test. The first three came from runs on rea
 - The floor under the window, the pace of the latest step, and excusing a queue that the committee caused.
 - The wait for screening, the shorter wait in a flood, telling followers of a flood, and proofs waiting for full links.
 - The lead's costs for a split's replicas, an unfit log and a term that cannot start; and preferring a machine with no other leader.
-- [Six more](planted-bugs-that-were-missed.md#nine-rules-of-flow-and-of-the-lead), whose scenarios and tests of whole nodes later came to pass without them.
+- [Six more](planted-bugs-that-were-missed.md#nine-rules-of-flow-and-of-the-lead), and then [three](planted-bugs-after-the-redesigns.md#five-rules-of-flow), whose scenarios and tests of whole nodes later came to pass without them.
 
 No test was found that misses the pacing of proofs, or the excuse for a leader that waits for a split. The rules for datagrams, a gateway's link and disk reads are not in the list.
 
