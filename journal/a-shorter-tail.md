@@ -6,7 +6,7 @@
 
 In four sites 30 ms apart the p99 was 1,480 to 1,618 ms, and the aim is 1,350. [The path itself would meet that](lost-last-steps.md). The rest is rounds that wait for one slow machine, and shards whose leader is short of cores.
 
-**All figures here are simulated,** with the seats' batch of signatures scaled down as in [a new leader's backlog](a-new-leaders-backlog.md#two-flaws-in-the-simulation). [The runs on many machines](the-target-on-many-machines.md) have only the changes' sum.
+**The tables are simulated,** with the seats' batch of signatures scaled down as in [a new leader's backlog](a-new-leaders-backlog.md#two-flaws-in-the-simulation). [The runs on many machines](the-target-on-many-machines.md) have only the changes' sum.
 
 ## Machines that pause
 
@@ -72,7 +72,10 @@ With every replica as weak, sixteen runs were unchanged, so a true overload gets
 | A margin of 1.2, and the others' rate over 2 s | With 0.35 cores the lead moved after 5 s, and 2% were refused. The repeats that a slow leader causes also took its load past that margin |
 | A leader that refuses spends tells the sequencer that it is late | It changed none of those sixteen runs, and was taken out |
 
-## Left
+## What stands in the way
 
+- **Slow seats.** On many machines the p99 was 1,303 to 1,347 ms on calm hosts, and 1,464 over five minutes in which two seats lost a third of their cores. A sixth seat makes up for one. Two need all seven, or cores that are not shared.
+- **Frozen seats.** On real processes, two still added about 150 ms to the p99 of 8 s, in which one late round sets it. That run was not traced.
+- **Calls near capacity.** At 500,000 a second, 240 of 399 calls of the reserves in 30 s were needless, and each adds a fifth to a slice's work. More patience while the seats are behind was not tried.
 - A leader that is only just too weak is late now and then, and keeps the lead for 10 s or more.
 - The others' rate counts spends, and a shard's own counts their cost. So the rule does not apply where most spends are costly, or with one shard.
