@@ -28,7 +28,7 @@ One seed of 134's first 300 failed with no bug planted. A seat restarted beside 
 | Steps ahead of their marks | Seats do attest such a step. But it is cosigned, offered and counted towards *accepted* only by `land`, which needs its cut marked. Theme 66 catches an early step's offer on its first seed |
 | Inherited entries | They are marked before a leader serves, and a seat's answer only decides what is sent. Read only |
 | A forged spend ends a term | Only the replica's own marked entry convicts, and only in that entry's term. A liar that wins the next term can offer it again, which is the known stall. Read only |
-| The order of a seat's checks, spare votes, and a surge that other shards carry | They decide when, and never what. Read only |
+| The order of a seat's checks, spare votes, parts that bypass a forwarder, and a surge that other shards carry | They decide when, and never what. Read only |
 | A follower whose last entries a learner copied | It vouches for none, needs the retired grants, and gets a new term. `TestAFollowerWithOnlyCopiedEntriesGetsANewTerm` |
 
 ## Changed tests
