@@ -83,7 +83,7 @@ If you read only five, read these:
 | A new gateway's usual load | Presume that what it is offered is usual, until it has answered as many | Being told by the old program; the network's rate | [a-new-gateways-load](a-new-gateways-load.md) |
 | Who is refused | The callers who cost most | A queue or a bucket for each caller | [gateway-floods](gateway-floods.md), [fair-shares](fair-shares.md) |
 | Polls of an accepted spend | They pass an overload, and a follower vouches for them | Receipts from clients; telling every gateway of every spend | [asking-again](asking-again.md), [accepted-questions](accepted-questions.md) |
-| A crowd of phones | Numbered tickets, at a second address if need be | Tickets that hold a time; a ticket in the Hello | [turns](turns.md), [a-line-whose-pace-changes](a-line-whose-pace-changes.md), [turns-and-refusals](reviews/turns-and-refusals.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md) |
+| A crowd of phones | Numbered tickets, at a second address if need be | Tickets that hold a time; a ticket in the Hello | [turns](turns.md), [a-line-whose-pace-changes](a-line-whose-pace-changes.md), [knocks-that-fill-a-link](knocks-that-fill-a-link.md), [turns-and-refusals](reviews/turns-and-refusals.md), [an-on-sale-on-real-processes](an-on-sale-on-real-processes.md), [phones-in-a-surge](phones-in-a-surge.md) |
 | A round's burst of proofs | Send them oldest first, at a pace, and tell each phone when to expect its own | Either half alone | [pacing-proofs](pacing-proofs.md) |
 | Noticing a full link | The quickest time from Key to Request, together with repeats | The shards' reply times; repeats alone | [full-link](full-link.md), [a-smaller-rule-for-a-full-link](a-smaller-rule-for-a-full-link.md) |
 

@@ -84,7 +84,7 @@ The run was of 73ff7e01, once for each case, on 49 machines with gateways of six
 
 **What was done about it.** None of these has been run on many machines yet.
 
-- A leader that is short of cores kept the lead, and a new one was judged while it cleared its backlog. [A change for both](a-new-leaders-backlog.md) broke a test of narrow links, and was taken back.
+- A leader that is short of cores kept the lead, and a new one was judged while it cleared its backlog. [A change for both](a-new-leaders-backlog.md) broke a test of narrow links. It was taken back, and redone before the sixth run.
 - The learner stayed with a source that had lost 58% of its cores, beside an idle one. It now [moves to a faster source](large-copies.md). Our first guess was a window too small for the round trip, but pages are pipelined.
 - Refusals last long after a stall. That is open, and resembles [the loss of throughput in a surge](an-on-sale-on-real-processes.md).
 
@@ -136,7 +136,7 @@ The run was of dca3d364, once for each rate, on 76 machines with 368 cores for n
 | Follower, 4 | 30 | 0.6 | 0.2 | 0.2 | 0.4 | 57 | 39 |
 | Gateway, 4 | 68 | 0.9 | 0.4 | 0.8 | 1.8 | 29 | 42 |
 
-**The mark is missed by a tenth, and the wait by far more.** No role was full on average. But work comes in bursts, so at two thirds busy every phase takes two or three times as long. Waits passed 2 s, the gateways' windows filled, and they made 98% of the refusals. Every shard waits for the same seats, and one of those had lost half of its cores. A seat's profile is 45% signatures and 29% hashing, both near their limits, so the remedy is more cores: checkers. We did not run those.
+**The mark is missed by a tenth, and the wait by far more.** No role was full on average. But work comes in bursts, so at two thirds busy every phase takes two or three times as long. We first wrote that the gateways' windows made 98% of the refusals. But gateways also count those that they make for a leader, and the sixth run traced nine in ten to the leaders' limits. Every shard waits for the same seats, and one of those had lost half of its cores. A seat's profile is 45% signatures and 29% hashing, both near their limits, so the remedy is more cores: checkers. We did not run those.
 
 **The rate grows with the cores.** The earlier layout's 188 server cores carried 300,000, and these 264 carried 450,000: about 1,600 and 1,700 a core.
 
@@ -155,6 +155,18 @@ Twelve gateways must carry the sale, so one's share of the peak is 12,500 a seco
 
 3. Does the bound on knocks that holds in the model hold on that link?
 
+No answer was wrong. Each case ran once, on 64 cores and then 52. Generators were up to 3 s late at p99, and 5 s with phones that do not wait, so the figures are somewhat worse than the gateway's own.
+
+| Case | Result | Mark |
+|---|---|---|
+| 12,500 phones a second, for 20 s | None refused. p99 1,203 ms in the first run, and 1,582 in the second | |
+| The patient crowd, at 2fd7e0a1 | **61% served** in 280 s | All in 240 s: missed |
+| The same, with a relay as the waiting room | Ended after 330 s, with most unserved | Missed |
+| The patient crowd, with the bound on knocks | **97.3% served** in 227 s, and 2.7% *unknown*. Not in order. 9% of everyday payments failed | Missed |
+| Phones that do not wait, for 40 s | 13% served, 67% refused and **20% *unknown*.** The gateway received about one packet in seven | 0.1% *unknown*: missed |
+
+So it does not behave as on one machine, where two addresses had certified 91% of the capacity. The bottleneck is the link's packets, and we had not seen that holders alone could keep it full.
+
 ## Sixth run: the target, on the last code
 
 The third run's hosts were too bad to answer its questions, and the fourth had no archive. Since then, steps run ahead of the marks, a new leader resends what it inherits, and a new gateway presumes that its load is usual. None of that has met real distance at the peak. In the fourth run's layout, with two billion leaves and two spares:
@@ -164,3 +176,29 @@ The third run's hosts were too bad to answer its questions, and the fourth had n
 3. Does a switch of program refuse nothing? Is a destroyed machine's replica repaired unattended, with nothing refused?
 4. Was it the archive's outage that held the fourth run to 450,000 a second?
 5. On a second network of 40M leaves, does one S3 server keep up with 150,000 a second, and what does it cost?
+
+The run was of 9cb5502a, once for each case, on 76 machines with 392 cores for 27 minutes. No answer was wrong. For the last two cases, gateways of 8 cores replaced those of 4.
+
+| Case, at 150,000 a second unless it says otherwise | p50, ms | p99, ms | Result | Mark |
+|---|--:|--:|---|---|
+| Streams, five minutes from a cold start | 914 | **1,464** | None of 45 million refused. The last three minutes had a p99 of 1,362 | 1,350: missed |
+| The sequencer's site, with two seats, is cut off for 25 s of 80 | 937 | 1,751 | None refused, and the longest wait was 3.3 s. 4,262 waited over 3 s: 0.04% of the run, or 0.11% of the cut's 26 s | 0.1%: met over the run, and only just missed over so short a cut |
+| A switch of program on all 59 nodes, in 70 s | 978 | 3,963 | None refused. Proofs all but stopped for 3 s, and the longest wait was 5.0 s | None refused: met |
+| A replica's machine is destroyed, in 200 s | 870 | 1,321 | None refused. With no person, a spare began after 31 s, and had 173M leaves and its place 167 s later. The load ended 7 s before that | Met |
+| Four in five from phones, on gateways of 4 cores | 1,239 | Endless | **10% refused.** One generator fell behind, and is left out | Missed |
+| 300,000 a second for 30 s | 1,068 | 1,725 | None refused | |
+| 500,000 a second for 40 s | 2,243 | Endless | **436,000 a second** after the first 10 s; 0.003% unknown | Missed |
+| 40M leaves and an S3 archive: streams for 50 s | 873 | 1,367 | None refused. The archive stayed two rounds behind | |
+| The same: four in five from phones, for 90 s | 1,062 | **1,664** | None refused or unknown. Twelve generators saw 1,597 to 1,628, and the two that were over 100 ms late 1,654 and 2,115 | 1,600: missed |
+
+[Where the time goes](where-the-time-goes.md#at-full-size-on-the-last-code) has the phases.
+
+**The calm p99 follows the seats' stolen time.** In the first case other tenants took a third of two seats' cores, and shards called their reserves 444 times. During the repair no seat lost over 13%, reserves were called 19 times, and the p99 was 1,303 ms for 160 s. So the protocol meets the mark on machines that keep their cores, with little to spare.
+
+**Gateways of 4 cores were our mistake.** The plan says 8, and we had kept the fourth run's layout. The kernel and the tunnel took half of their cores, their sockets fell behind, and they turned Hellos away.
+
+**It was not the archive that held the fourth run back.** With none, the limit was the same. Leaders shed 91% of the refusals, nearly all because their slices were late. A seat took 92 ms for a typical step and 524 at p99, though it was only 56% busy, as all shards' steps come at once. Late steps then call the reserves, 399 times in 30 s, and 240 of those calls were needless. More cores for each seat are the remedy, and checkers are still not run.
+
+**One S3 server is enough.** MinIO took in 63 MB/s on one core of eight. Leaders and followers took 89 µs a spend, against 101 with no archive on the larger tree, so its cost is within what the tree's size changes.
+
+**Found beside it.** For a moment, while the learner was renamed, `status` said that the repair was blocked.

@@ -109,3 +109,31 @@ Replicas now take 46 µs on one shard, seats 51 and gateways 27. [Checking on do
 **Rounds of 250 ms,** in one run on a busy host, before followers checked on doubt: at 90,000 a second the p99 was 410 and 428 ms (aim 400), at 163 µs a spend. With one shard of four dead, the others' p99 was 696 ms as it died, and 397 after.
 
 **An on-sale.** With a core for the shard and its seats and one for the gateway, 3.3 times the capacity on streams certified 31% and 43% of it in the worst 10 s, in two runs. The servers' core was full throughout. Surges of single calls and of datagrams certified under 1% and 28% in the later run, but `bench` fell behind in both.
+
+## At full size, on the last code
+
+These are from [the sixth run](the-target-on-many-machines.md#sixth-run-the-target-on-the-last-code), of 9cb5502a: twelve shards on replicas of 4 cores, seats of 8, and sixteen gateways of 4. The first three columns are seconds 10 to 300 at 150,000 a second. The limits are counted as in the first table.
+
+| ms | Typical | 90% | 99% | The limit | First table, typical | At 500,000 offered, typical |
+|---|--:|--:|--:|--:|--:|--:|
+| **Send to verified proof,** the whole run | **914** | | **1,464** | 680; 1,170 at 99% | 940 | 2,243 |
+| Log and mark | 93 | 122 | 137 | 60 | 95 | 106 |
+| The last step of a round | 81 | 125 | 250 | 60 | 112 | 280 |
+| A seat checks a step | 34 | 101 | 225 | About 10 | 60 | 92 |
+| The close, to the last shard's offer | 54 | 152 | 282 | 0 | 50 | 216 |
+| The prepare vote | 24 | 46 | 59 | 30, or less with near seats | 36 | 51 |
+| The commit vote | 56 | 106 | 131 | 30 | 73 | 102 |
+| The close, to the certificate | 182 | 295 | 442 | 75 | | 405 |
+
+| The median machine, % of its cores | Computing | Sending: the kernel and the tunnel | Waiting for a disk | Idle | Stolen; the worst | µs a spend, all of that role |
+|---|--:|--:|--:|--:|--:|--:|
+| Certifier | 12 | 14 | 1 | 61 | 13; 33 | 58 |
+| A replica that led | 12 | 21 | 1 | 61 | 6; 14 | 57 |
+| Follower | 5 | 10 | 1 | 81 | 4; 20 | 44 |
+| Gateway | 9 | 38 | 0 | 46 | 6; 25 | 60 |
+
+The servers took 219 µs a spend. That is more than the second run's 169, which had eight shards, eight gateways and seats of 4 cores. Twice the gateways and half as many shards again make three times the links, each with smaller batches. At 500,000 offered, the same machines took 159 µs. We did not run the older code on this layout, so that explanation is not shown.
+
+**Why the last were last.** The slowest tenth of steps took 150 and 126 ms at the two seats that lost a third of their cores, and at most 101 at the others. The tail is slower machines.
+
+**What stands in the way.** The wait is 1.25 times its limit at p99, so it is within the aim of twice. The cost is not. Every role spends more in the kernel and the tunnel than in its own code, and is idle for about half of the time or more. The rate gives way at 56% of the seats' cores, because each round's last steps arrive together and must all be checked before it can close.

@@ -218,7 +218,7 @@ func (r *Room) summon(likely, least time.Duration) datagram.Summons {
 		wait := durationOf(-r.credit / r.usual)
 		return datagram.Summons{Call: datagram.ComeIn, Wait: wait, Expected: wait}
 	case due:
-		return datagram.Summons{Call: datagram.ComeBack, Wait: lookAhead}
+		return datagram.Summons{Call: datagram.ComeBack, Wait: lookAhead, Expected: lookAhead}
 	}
 	// Nothing can fetch a holder early, so it is told to come by the best that the line may do.
 	wait := min(least-max(least/earlyBy, lookAhead/2), max(longestAway, least/4))
