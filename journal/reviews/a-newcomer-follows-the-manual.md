@@ -6,12 +6,12 @@ Two models that wrote none of the manual followed it in turn, the second on the 
 |---|---|
 | The demo, the tutorial, and the pages for backups, restoring, recovering a shard, the loss of every disk, replacing a certifier, tokens, vouchers and passes by command, and importing from another network | A local network |
 | Installing, deploying, restoring, and upgrading, with a switch back | Four joined machines on loopback addresses, from two release archives of one commit |
-| Monitoring | The same, with a Prometheus server and `--admin-on host` |
+| Monitoring | The same, with Prometheus 2.42: once with `--admin-on host`, and once through an agent |
 | Proxies | The same, with nginx and HAProxy |
 | Hardware keys: a new seat, a moved key, a dead agent, and the operator's key | SoftHSM and OpenSSH 10.5 |
 | Every Go snippet | [`examples/manual`](../../examples/manual/steps_test.go), which now runs with the other tests |
 
-Nobody has run the systemd units, Kubernetes, Grafana, a Prometheus agent or macOS. Of the tables of what can go wrong, only the rows named below were tried.
+They did not run the systemd units, Kubernetes, Grafana or macOS. Few rows of the tables of what can go wrong were tried.
 
 ## What they stumbled on
 
