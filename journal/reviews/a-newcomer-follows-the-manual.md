@@ -41,7 +41,7 @@ A fork needs two quorums of five whose common members all lie or forget. They ha
 
 So votes count together only within one generation, and a certifier that finds its data empty or copied signs nothing until five others have started a new one. Five of its six peers then brief it, each only after it has left the old generation for good. Any quorum with its old vote has four other members. At least three of those briefed it, so one is honest, and that one voted before its briefing or never. So either the wiped certifier has the lock back, or that quorum is never completed. A snapshot of the whole disk escapes this, as the certifier cannot notice it.
 
-The guide left three things to guess: why a forgotten *prepare* vote does no harm, since a briefing has no tip; why forgotten votes on the chain of rosters do none, since that chain starts the generation; and whether a liar can invent a promise.
+The guide left three things to guess: why a forgotten *prepare* vote does no harm, since a briefing has no tip; why forgotten votes on the chain of rosters do none, since that chain starts the generation; and whether a liar can invent a promise. [The page](../../docs/design/rejoining.md#why-that-prevents-a-fork) now answers each.
 
 ## An archive that ends within a round
 
