@@ -86,6 +86,9 @@ func (e *examination) explainRepair(r wire.Repair) {
 	}
 	learner, listed := e.Roster.Learner(r.Shard, int(r.Index))
 	block, blocked := blocks[r.Stage]
+	if r.Stage == wire.AwaitsOnlyCopy && e.ledByAnother(r.Shard, name) { // the seats have yet to see that it holds their mark
+		blocked = false
+	}
 	switch p := (Problem{Kind: Repairing, Nodes: []string{name}}); {
 	case len(e.Roster.Machines) == 0 && !listed: // a person must replace it, as its own problem says
 	case r.Stage == wire.AwaitsSilence && !listed:
@@ -101,6 +104,14 @@ func (e *examination) explainRepair(r wire.Repair) {
 		p.Cause = fmt.Sprintf("%s, and %s is taking its place%s.", why, learner.Name, e.progressOf(learner))
 		e.add(p)
 	}
+}
+
+// ledByAnother reports whether a replica but the named one serves as the shard's leader, and so has every accepted spend.
+func (e *examination) ledByAnother(shard uint16, name string) bool {
+	return !slices.Contains(e.Leaderless, shard) && slices.ContainsFunc(e.Roster.Replicas(shard), func(n roster.Node) bool {
+		r := e.Reports[n.Name]
+		return n.Name != name && r != nil && r.Leader && r.Ready
+	})
 }
 
 func (e *examination) progressOf(learner roster.Node) string {

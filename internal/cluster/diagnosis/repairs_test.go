@@ -30,6 +30,9 @@ func TestRepairsAreShownOnTheWordOfThreeSeats(t *testing.T) {
 		w := newWorld(3, 0)
 		w.Roster.Machines = []roster.Machine{{Name: "idle"}}
 		w.kill("aggregator-1-1", wire.KnockUnreachable)
+		if strings.Contains(c.text, "recover") { // a leader would have the spends
+			w.Reports["aggregator-1-0"].Leader = false
+		}
 		if len(c.said.Places) > 0 && c.said.Places[0].Stage == wire.AwaitsLearner {
 			w.Roster.Put(roster.NewNode(roster.Learner, 1, 1))
 			w.Reports["learner-1-1"] = &Report{Status: wire.Status{Doing: "copying leaves: 40%"}, Symptoms: []wire.Symptom{{Kind: wire.Unready}}}
@@ -42,5 +45,20 @@ func TestRepairsAreShownOnTheWordOfThreeSeats(t *testing.T) {
 		if got := brief(problems); got != c.want || !strings.Contains(last.Cause+last.Next, c.text) {
 			t.Errorf("if %s say %+v, it finds %q: %s %s", c.seats, c.said, got, last.Cause, last.Next)
 		}
+	}
+}
+
+// The seats report every two seconds, and may just then have found no replica level with their mark.
+func TestAShardWithALeaderIsNotSaidToLackItsSpends(t *testing.T) {
+	w := newWorld(3, 0)
+	w.Roster.Machines = []roster.Machine{{Name: "idle"}}
+	w.kill("aggregator-1-1", wire.KnockUnreachable)
+	w.Roster.Put(roster.NewNode(roster.Learner, 1, 1))
+	w.Reports["learner-1-1"] = &Report{Status: wire.Status{Ready: true}}
+	for _, seat := range w.nodes("certifier-*") {
+		w.Reports[seat.Name].Repairs = wire.Repairs{Places: []wire.Repair{{Shard: 1, Index: 1, Stage: wire.AwaitsOnlyCopy, Silent: time.Hour}}}
+	}
+	if got, want := brief(Diagnose(w.Facts).Problems), "warning node_down aggregator-1-1; warning repairing aggregator-1-1"; got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
