@@ -108,7 +108,7 @@ If you read only five, read these:
 |---|---|---|---|
 | Who is in the network | A signed roster, on which the certifiers agree in a chain of its own | Files edited by hand; shard 0's log; the operator's signature alone | [changing-a-network](changing-a-network.md), [five-seats-confirm-a-roster](five-seats-confirm-a-roster.md), [certified-rosters](certified-rosters.md), [changes-by-the-chain](changes-by-the-chain.md), [changes-that-fail](changes-that-fail.md) |
 | Changes of several steps | The operator signs a desired state, and the certifiers take the steps | A command that must keep running with the key | [a-desired-state](a-desired-state.md), [growing-a-shard](growing-a-shard.md), [doubling](doubling.md) |
-| A dead replica | A learner copies the log, the old place is closed, and the certifiers promote the learner | Promoting at once, and undoing it if a mark is lost | [unattended-repair](unattended-repair.md), [clients-under-repairs](reviews/clients-under-repairs.md) |
+| A dead replica | A learner copies the log, the old place is closed, and the certifiers promote the learner | Promoting at once, and undoing it if a mark is lost | [unattended-repair](unattended-repair.md), [clients-under-repairs](reviews/clients-under-repairs.md), [the-roster-and-repairs-point-by-point](reviews/the-roster-and-repairs-point-by-point.md) |
 | New machines' keys | Each machine offers fresh keys, signed by its own | A list made in advance; derived keys | [joining](joining.md) |
 | A stolen operator's key | A file that the owner places by hand names the new key | The old key signing the new; a second offline key | [operator-keys](operator-keys.md) |
 | Revoked tokens and old copies of the operator's folder | Each edition counts revocations, and the highest count decides | A majority of the machines; a set that only grows | [revocations-add-up](revocations-add-up.md) |
