@@ -12,7 +12,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { type Hash, hashOf, type Network, OwnerKey, parseNetwork, type Spend } from "../src/index.js";
+import { type Client, type Hash, hashOf, type Network, OwnerKey, parseNetwork, type Spend } from "../src/index.js";
 
 export const run = promisify(execFile);
 export const repository = fileURLToPath(new URL("../../..", import.meta.url));
@@ -122,6 +122,15 @@ export class LocalNetwork {
 export async function until(what: string, holds: () => Promise<boolean>): Promise<void> {
   for (const giveUp = Date.now() + 60_000; !(await holds()); await sleep(100)) {
     if (Date.now() > giveUp) throw new Error(`gave up waiting until ${what}`);
+  }
+}
+
+/** Waits for a round. An invoice alone lasts as long as `until` waits, so it is each 60 rounds that get a minute. */
+export async function reaches(client: Pick<Client, "latest">, round: number): Promise<void> {
+  const newest = async () => (await client.latest()).header.round;
+  for (let next = await newest(); next < round; ) {
+    next = Math.min(next + 60, round);
+    await until(`round ${next}`, async () => (await newest()) >= next);
   }
 }
 

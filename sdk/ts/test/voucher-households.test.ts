@@ -10,7 +10,7 @@ import { hasCode } from "../src/voucher/errors.js";
 import { amountOf, newSeed, type Store, Wallet } from "../src/voucher/index.js";
 import { parsePayment } from "../src/voucher/parse.js";
 import { invoiceRounds, type Payment } from "../src/voucher/payment.js";
-import { LocalNetwork, until } from "./network.js";
+import { LocalNetwork, reaches } from "./network.js";
 import { connect, hampered, MemoryStore, pay, type Random, seeded, townOf } from "./vouchers.js";
 
 const [VILLAGES, TURNS, STAKE] = [3, 16, 8];
@@ -205,11 +205,7 @@ async function village(random: Random, faults: Random, mishaps: Random): Promise
   }
 
   // The judge works out from the network's leaves what each household should have.
-  const { round } = (await client.latest()).header;
-  for (const part of [0.25, 0.5, 0.75, 1]) {
-    const end = round + part * invoiceRounds(client.network);
-    await until("every invoice is over", async () => (await client.latest()).header.round >= end);
-  }
+  await reaches(client, (await client.latest()).header.round + invoiceRounds(client.network));
   const [paid, reports] = [new Set<string>(), [] as Uint8Array[]];
   for (const [payload, { p, from, to }] of deals) {
     const { states } = await client.prove(p.deal.ids);

@@ -8,7 +8,7 @@ import { after, describe, test } from "node:test";
 import { Client, type Hash, P256OwnerKey } from "../src/node.js";
 import { parsePayment } from "../src/voucher/parse.js";
 import { Priority } from "../src/voucher/priority.js";
-import { LocalNetwork, until } from "./network.js";
+import { LocalNetwork, reaches } from "./network.js";
 import { connect, hampered, MemoryStore, pay, townOf } from "./vouchers.js";
 
 const local = await LocalNetwork.init("--round", "250ms", "--replicas", "1", "--shards", "2");
@@ -20,8 +20,6 @@ after(() => {
   return local.stop();
 });
 const { person, stranger } = townOf(client);
-
-const reaches = (round: number) => until("the last round", async () => (await client.latest()).header.round >= round);
 
 /** A person who has signed all of so many vouchers of 1 away, to a payee that never collects them. */
 async function abandoned(count: number) {
@@ -46,7 +44,7 @@ describe("unanswered", { concurrency: true }, () => {
 
   test("a deal that only a withheld proof decides stays open", async () => {
     const { reopen, terms, deal, data, bill } = await abandoned(1);
-    await reaches(bill.lastRound);
+    await reaches(client, bill.lastRound);
     const phone = await reopen({ client: hampered(client, (id) => deal.ids.includes(id) && "unauthorized").client });
     await assert.rejects(phone.wait(data), { code: "unsettled" });
     await assert.rejects(phone.sync(), { refusal: "unauthorized" });
@@ -63,7 +61,7 @@ describe("unanswered", { concurrency: true }, () => {
       balances.push(phone.balance(terms));
       isDown = () => false;
     };
-    await reaches(bill.lastRound);
+    await reaches(client, bill.lastRound);
     await phone.syncWith(store);
     assert.deepEqual([...balances, phone.balance(terms)], [live, 32]);
   });
@@ -77,7 +75,7 @@ describe("unanswered", { concurrency: true }, () => {
     line.onWait = () => {
       down = undefined;
     };
-    await reaches(bill.lastRound);
+    await reaches(client, bill.lastRound);
     const phone = await reopen({ client: line.client });
     await phone.sync();
     assert.deepEqual([phone.upToDate, phone.balance(terms)], [true, 2]);
@@ -90,7 +88,7 @@ describe("unanswered", { concurrency: true }, () => {
     const sale = await seller.wallet.offer(seller.of(1), alice.of(1));
     const { bill, paid, spends } = parsePayment(await phone.sign(sale.invoice));
     for (const spend of spends) assert.equal((await client.spend(spend)).outcome, "certified");
-    await reaches(bill.lastRound);
+    await reaches(client, bill.lastRound);
     const cutOff = hampered(client, (id) => id === paid[0]?.id && "unauthorized").client;
     await assert.rejects((await alice.reopen({ chip, client: cutOff })).sync());
     await tablet.sync();
@@ -173,7 +171,7 @@ describe("unanswered", { concurrency: true }, () => {
 
 test("sync does not give way to its own lookups", async (t) => {
   const { reopen, bill } = await abandoned(1);
-  await reaches(bill.lastRound);
+  await reaches(client, bill.lastRound);
   let refusals = 1;
   const phone = await reopen({ client: hampered(client, () => refusals-- > 0 && "rate limited").client });
   const { mock } = t.mock.method(Priority.prototype, "holdsBack");
