@@ -54,10 +54,11 @@ func TestSpendsAreProvedThoughTheirGatewayRestartsAndEverySeatHasMissedARound(t 
 	}
 }
 
-// In both storms a shard's only replica is cut from the sequencer past a deadline, beside two liars.
+// In each storm a shard's only replica is cut from the sequencer past a deadline. A change to the product can take
+// a seed elsewhere, as it has the first two: see journal/bugs/cut-off-replica-delays-an-outcome.md.
 func TestOpenAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer(t *testing.T) {
 	known.Skip(t)
-	for _, seed := range []uint64{7217751, 7218856} {
+	for _, seed := range []uint64{7217751, 7218856, 9102550} {
 		pass(t, seed)
 	}
 }
