@@ -129,7 +129,7 @@ If you read only five, read these:
 | Simulating load | One spend stands for 128, and each rule is taken away to see if it is needed | Scaling only a spend's cost | [rules-under-load](rules-under-load.md) |
 | Tests of whole networks | One process for each test, on a simulated clock | Real processes with a tuned runtime | [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [chance-failures](chance-failures.md) |
 | A quick default run | Plain `go test` is quick, and any `-run` pattern runs every case | `-short`; a build tag; an environment variable | [the-quick-run](the-quick-run.md) |
-| Checking the promises | A checker that shares no code judges what clients saw under real faults | Turning retries off in tests | [fault-tests](fault-tests.md), [promise-check](promise-check.md) |
+| Checking the promises | A checker that shares no code judges what clients saw under real faults | Turning retries off in tests | [fault-tests](fault-tests.md), [promise-check](promise-check.md), [clients-across-sites](reviews/clients-across-sites.md) |
 | What is assumed | It is written down, with the holes that stay | Closing each hole at the cost of a promise | [assumptions](assumptions.md), [holes-that-stay](holes-that-stay.md) |
 | The manual | Four parts, in the field's usual words, with tests of every link and flag | Short pages in a private vocabulary | [the-manual-in-four-parts](the-manual-in-four-parts.md), [task-pages](task-pages.md), [a-newcomer-follows-the-manual](reviews/a-newcomer-follows-the-manual.md) |
 
