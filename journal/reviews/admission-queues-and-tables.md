@@ -39,11 +39,11 @@ The tests were then repeated on four cores, beside other work. None failed.
 | Every new or changed Go test, but those below | 50 |
 | The recovery from the furthest cut, on real processes | 26 |
 | The simulated repair of two shards; the models | 5; 3 |
-| The datagram server's full links, pretenders and losses, with `GOMAXPROCS` of 1, 2, 4 and 32 | 10 in all |
+| The datagram server's full links, pretenders and losses, with `GOMAXPROCS` of 1, 2, 4 and 32 | 11 in all |
 | The repair, and the switch with a machine dead, on real processes | 10 |
 | The explorer in Chromium | 4 |
 
-The switch once ended with 209 spends *unknown* on starved cores. That did not recur, and is not explained.
+**The switch failed in one run of CI,** with 8,725 spends *unknown*. Rounds stopped for 40 s just as the dead machine's nodes came back, so we suspected those. It was the machine's disk: in the same seconds every certifier and replica of an unrelated network reported syncs of up to 1.6 s, and a test on a third network took 48 s where it takes 2. The test allows no refusal, so it needs a disk that nothing else fills. An earlier failure, with 209 *unknown* on starved cores, left no record and is not explained.
 
 ## Left alone
 
