@@ -124,7 +124,8 @@ var gatewayRules = []bug{
 		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
 	without("gateway-waste", gatewayFile, `wasteful && !c.waste.hasRoom(now)`, `false`).by(gatewayFolder, "TestWasteGivesWayToAShardsShortageOnlyWhileItLasts"),
 	without("gateway-spends-before-lookups", gatewayFile, `!c.lookups.hasRoom(now)`, `false`).under("on-sale-in-four-sites"),
-	without("gateway-polls-yield-after-a-surge", gatewayFile, `c.calm < aftermathSigns &&`, `false &&`).under("on-sale-in-four-sites"),
+	without("gateway-polls-yield-after-a-surge", gatewayFile, `c.calm < aftermathSigns &&`, `false &&`).
+		by(gatewayFolder, "TestLookupsGiveWayToSlowAnswersOnlyAfterASurge"),
 	without("gateway-fairness", gatewayFile, `c.callers.byCount.Cut(place.Level, `, `(`).by(gatewayFolder, "TestTheRoomIsSharedFairly"),
 	without("gateway-spares-the-light", gatewayFile, `if place.Light {`, `if false {`).under("gateway-heavy-caller"),
 	without("gateway-spares-bystanders", gatewayFolder+"/account.go", ` || bystander`, ` || bystander && false`).under("shard-two-large-callers"),

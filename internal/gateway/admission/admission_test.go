@@ -274,6 +274,27 @@ func TestLookupsGetTheRoomThatSpendsLeave(t *testing.T) {
 	}
 }
 
+func TestLookupsGiveWayToSlowAnswersOnlyAfterASurge(t *testing.T) {
+	for _, surged := range []bool{false, true} {
+		o := observer{Controller: newController()}
+		refusedLookups := func(signs admission.Signs, lasting time.Duration) (refused int) {
+			for range lasting / time.Millisecond {
+				o.play(spell{signs, 2000, 0, 10_000, time.Millisecond})
+				if _, verdict := o.Admit(o.now, admission.Request{From: &o.caller, Lookup: true, States: 1}, noPass); verdict != admission.Admitted {
+					refused++
+				}
+			}
+			return refused
+		}
+		refusedLookups(admission.Signs{}, 20*time.Second)
+		refusedLookups(admission.Signs{Flooded: surged}, time.Second)
+		refusedLookups(admission.Signs{}, 4*time.Second)
+		if refused := refusedLookups(admission.Signs{Answers: 300 * time.Millisecond}, 5*time.Second); surged != (refused > 0) {
+			t.Errorf("with surged %v, %d of 5,000 lookups were refused", surged, refused)
+		}
+	}
+}
+
 // Several rounds' answers come faster than they can be passed on, while their clients ask again.
 func TestABacklogAndItsPollsGetNoNewSpendRefused(t *testing.T) {
 	o := observer{Controller: newController()}
