@@ -44,3 +44,9 @@ Their scenarios passed without them, so each met every scenario on one seed.
 | `shard-share-of-lookups` | `shard-surge-with-reads`, no seed | A unit test |
 
 **No scenario misses the last three.** Their tests show that they act, and not that clients are the worse without them. They stay, since rules that are useless one by one [have mattered together](rules-under-load.md#wrong-guesses), but they are the first to try deleting.
+
+## A second run, cut short
+
+At 957dbc49 there were 693. The run was stopped with 599 caught and one missed: `gateway-polls-yield-after-a-surge`, whose scenario had missed a target by only 0.03 s. It now has a unit test too.
+
+Of the other 93, the first run had caught 89. Four are newer, and neither run judged them: `follower-waits-for-retired-grants`, `without-lead-no-excuse-in-a-surge-that-others-carry`, `wrong-cold-spends-are-read` and `wrong-newcomers-note-gets-a-spend-accepted`.

@@ -4,12 +4,14 @@ The 214 scripts that once showed a bug on real processes were run again on 9d7c5
 
 | Result | Scripts |
 |---|---|
-| Right as they stand | 193 |
-| Right after a small change | 9 |
+| Right as they stand | 192 |
+| Right after a small change | 10 |
 | Overruled by a design | 3 |
 | Cannot run, nor on the seventh release. [Tests stand in for them](the-last-check.md#earlier-testers-scripts) | 9 |
 
-None showed a regression. One of the 193, `slow-disks-admission-collapses`, first failed on starved cores, where the sound shard refused spends too. In three alternating runs, neither release then refused any from 35 s on.
+None showed a regression. One of the 192, `slow-disks-admission-collapses`, fails on starved cores, where the sound shard refuses spends too. So does the seventh release on a shared core. In three alternating runs with cores to spare, neither refused any from 35 s on.
+
+All were run once more on 957dbc49, with the changes below. The results were the same, but that two missed their set-up and were right when run again.
 
 The nine scripts of the seventh release's open bugs were right three times running on 4032538a, and with their triggers left out.
 
@@ -25,18 +27,17 @@ The first two follow from fixes of a loss and of a wrong answer. The third does 
 
 ## Scripts that needed a small change
 
-All but the last run unchanged on the seventh release.
-
 | Script | Change |
 |---|---|
 | `split-never-ends-over-a-long-link` | A moved replica's folder is now a learner's |
 | `rotate-shuts-out-only-copies-beside-an-old-leader` | It moves the leader with `--at-once`, and stops the old replicas itself |
 | `interrupted-recover-shuts-out-a-serving-shard` | It kills the command once that has stored its receipt, as there is no `pending` folder |
+| `shard-that-returns-during-recover-loses-spends` | The same moment wakes the shard. Unchanged, it passes with no spend accepted, and shows nothing |
 | `stalled-replacement-accepts-spends-without-quorum` | It stops the old certifier first, or no newcomer's folder is written before the approvals |
 | `cut-off-certifiers-stay-ready` | It skips the blank lines of `status` |
 | `certified-spend-is-refused-as-overloaded`, `polls-of-accepted-spend-are-refused` | They look for the overload with the flood's token, as a light caller is no longer refused enough. They are also right if the wallet uses that token |
 | `gateway-forgets-accepted-spends-after-a-short-stall` | It needs an accepted spend that its dead shard left uncertified, and five tries made none. So it takes certified ones too, and shows less |
-| `stray-spends-object-hangs-recovery` | It waits 90 s for its set-up, as [before](the-last-check.md) |
+| `stray-spends-object-hangs-recovery` | It waits 90 s for its set-up, as it [had to on the seventh release](the-last-check.md) |
 
 ## The upgrade, and a prune on S3
 
