@@ -55,11 +55,17 @@ func TestARetryGetsTheSameBinding(t *testing.T) {
 // The spend's call times out after it was logged, which the caller must not take for a refusal.
 func TestATimeoutIsUnknownAndItsRetryGetsTheProof(t *testing.T) {
 	n := start(t, "--round", "2s") // so that the slow rounds are far from counting as a pause
-	sequencer := n.Sequencer()
-	sequencer.Set("sequencer.slow", testnet.Fault{Duration: "3s"})
-	sequencer.AwaitFired("sequencer.slow")
+	candidates := n.Replicas(0)    // any of which may take over as the sequencer
+	for _, candidate := range candidates {
+		candidate.Set("sequencer.slow", testnet.Fault{Duration: "3s"})
+	}
+	n.Await("a slow round", func() bool {
+		return slices.ContainsFunc(candidates, func(c *testnet.Node) bool { return c.Faults()["sequencer.slow"].Fired > 0 })
+	})
 	lost := n.spend(exitUnknown, "voucher", "bob", "--timeout", "1s").is("outcome", "unknown", "payload", nil, "round", nil).has("reason")
-	sequencer.Clear("sequencer.slow")
+	for _, candidate := range candidates {
+		candidate.Clear("sequencer.slow")
+	}
 	n.spend(exitDone, "voucher", "bob").is("outcome", "certified", "state_id", lost.text("state_id"))
 	n.client("status").is("leaves", 1)
 }
