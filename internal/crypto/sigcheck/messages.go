@@ -22,8 +22,9 @@ var checkFitting = func(signed []Signed, _ []bool) (rest []int) {
 	return rest
 }
 
-// checkRegulars judges the signatures by keys that sign often, if this processor has a quick way, and leaves the rest to others.
-var checkRegulars = func(signed []Signed, valid []bool, others func([]Signed, []bool)) { others(signed, valid) }
+// CheckRegulars judges the signatures by keys that sign often, if this processor has a quick way, and leaves the rest to others.
+// Every signature of Messages passes through it, so a simulation replaces it to count them.
+var CheckRegulars = func(signed []Signed, valid []bool, others func([]Signed, []bool)) { others(signed, valid) }
 
 // One gives the verdict of key.Verify, and sooner if the key signs often.
 func One(key proof.PublicKey, message []byte, signature proof.Signature) bool {
@@ -35,7 +36,7 @@ func One(key proof.PublicKey, message []byte, signature proof.Signature) bool {
 func Messages(signed []Signed) (valid []bool) {
 	valid = make([]bool, len(signed))
 	for first := 0; first < len(signed); first += Batch {
-		checkRegulars(signed[first:min(first+Batch, len(signed))], valid[first:], checkMessages)
+		CheckRegulars(signed[first:min(first+Batch, len(signed))], valid[first:], checkMessages)
 	}
 	return valid
 }

@@ -6,7 +6,7 @@ import "keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 
 func init() {
 	if edwards.Supported {
-		checkFitting, checkRegulars = checkMessagesWithVectors, regularSigners.check
+		checkFitting, CheckRegulars = checkMessagesWithVectors, regularSigners.check
 	}
 }
 

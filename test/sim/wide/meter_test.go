@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/sigrule"
 )
 
@@ -45,6 +46,12 @@ func init() {
 		}
 		inPlaceOf(toVerify, func() { valid = verify(key, message, signature) })
 		return valid
+	}
+	// The tables of keys that sign often belong to the process, so they would hide a share of each node's checks that varies by chance.
+	sigcheck.CheckRegulars = func(signed []sigcheck.Signed, valid []bool, _ func([]sigcheck.Signed, []bool)) {
+		for i, s := range signed {
+			valid[i] = s.Key.Verify(s.Message, s.Signature)
+		}
 	}
 }
 
