@@ -73,5 +73,5 @@ On streams, with all the shard's nodes on one core, 3.3 C certified 73 to 101%, 
 - **By datagram, the search for C went a long way down.** 2,942 a second were tried first, after a rung of 10 s had been carried. Over a minute, 437 spends were refused at 2,009 a second, 1,861 at 1,661, and 25 at 1,510, with the core about 70% busy. Only 1,372 had no refusal.
 - **The same search collapsed on a disturbed host.** Offered 1,847 and 2,032 a second, the servers certified 509 and 1,081, with their core 80% busy. Three rungs in which `bench` ran late gave 381 to 810.
 - **The line's pace swings.** It went from 1,785 a second to 661 and then 2,838, so the line read 27, 204, 81 and 150 s long within its first minute. Phones that were told a long wait slept through their turns, we suppose, which would explain the 85 s out of order. Each phone knocked 4.1 times and repeated 0.8. That pass was the disturbed one.
-- The pass with narrow links was cut off after 15 minutes, most of them spent on that search.
+- The pass with narrow links was cut off after 15 minutes, most of them spent on that search. It ran later, at a8e32c1e with C set to 1,500: all 297,000 phones were served in 315 s, 42 s out of order at the median and 143 s at p99. The line with no limit beside it took 166 s, and was 6 s and 65 s out of order on a quiet host. So the host was not the cause of that.
 - The outage of 10 s at 0.8 C refused 16,210 spends and left 5,225 unknown, of 126,374.
