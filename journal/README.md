@@ -125,7 +125,7 @@ If you read only five, read these:
 | Decision | What won | What lost | Entries |
 |---|---|---|---|
 | Dividing the code | Packages by lifetime, in layers | One large type split by file; a goroutine for each part | [taking-the-replica-apart](taking-the-replica-apart.md), [splitting-the-operator](splitting-the-operator.md), [a-newcomers-walk](reviews/a-newcomers-walk.md) |
-| Finding rare faults | The real nodes run on a simulated clock, and the checks watch the wire | Relying on regression seeds, which drift; planted bugs replaced them | [simulation](simulation.md), [replayer](replayer.md), [last-seeds](last-seeds.md), [planted-bugs-that-were-missed](planted-bugs-that-were-missed.md), [planted-bugs-after-the-redesigns](planted-bugs-after-the-redesigns.md), [known-failures](known-failures.md) |
+| Finding rare faults | The real nodes run on a simulated clock, and the checks watch the wire | Relying on regression seeds, which drift; planted bugs replaced them | [simulation](simulation.md), [replayer](replayer.md), [last-seeds](last-seeds.md), [seeds-after-the-redesigns](seeds-after-the-redesigns.md), [planted-bugs-that-were-missed](planted-bugs-that-were-missed.md), [planted-bugs-after-the-redesigns](planted-bugs-after-the-redesigns.md), [known-failures](known-failures.md) |
 | Simulating load | One spend stands for 128, and each rule is taken away to see if it is needed | Scaling only a spend's cost | [rules-under-load](rules-under-load.md) |
 | Tests of whole networks | One process for each test, on a simulated clock | Real processes with a tuned runtime | [simulated-networks](simulated-networks.md), [quick-tests](quick-tests.md), [chance-failures](chance-failures.md) |
 | A quick default run | Plain `go test` is quick, and any `-run` pattern runs every case | `-short`; a build tag; an environment variable | [the-quick-run](the-quick-run.md) |
