@@ -49,4 +49,4 @@ Their scenarios passed without them, so each met every scenario on one seed.
 
 At 957dbc49 there were 693. The run was stopped with 599 caught and one missed: `gateway-polls-yield-after-a-surge`, whose scenario had missed a target by only 0.03 s. It now has a unit test too.
 
-Of the other 93, the first run had caught 89. Four are newer, and neither run judged them: `follower-waits-for-retired-grants`, `without-lead-no-excuse-in-a-surge-that-others-carry`, `wrong-cold-spends-are-read` and `wrong-newcomers-note-gets-a-spend-accepted`.
+Of the other 93, the first run had caught 89. Four are newer, and were caught at d8182727: `follower-waits-for-retired-grants`, `without-lead-no-excuse-in-a-surge-that-others-carry`, `wrong-cold-spends-are-read` and `wrong-newcomers-note-gets-a-spend-accepted`.

@@ -23,3 +23,5 @@ With Go 1.26.8, `-race` crashes inside the detector in many tests of the command
 ## A count that varied by chance
 
 `TestNoNodesWorkGrowsWithTheSquareOfTheNetwork` failed in the third of five runs on two cores, and then in 13 of 24 fresh processes. It was not the cores. Its meter missed the signatures that a signer's table checks, and the simulated nodes share those tables. Once tables were built sooner, the small network's count fell from 63 to about 34, against 170 for the large one, and the limit is five times. The meter now counts every signature: 360 and 1,311, in each of 50 runs. Nobody had changed that test, so nobody had repeated it.
+
+Those five runs were of c340aef8, without root, while the machine's other cores were overloaded. They took 18, 15, 14, 13 and 12 minutes, and the first also compiled everything.
