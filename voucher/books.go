@@ -1,7 +1,6 @@
 package voucher
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,52 +15,9 @@ type books struct {
 	batches map[string]bool // by name
 	issued  map[Terms]map[Serial]uint64
 	linked  map[Terms]map[batchID]LinkBatch
-
-	read  bool   // they have all that the store had under this stamp
-	stamp []byte // see putBatch
 }
 
-// putBatch stores a batch, and then changes the store's stamp. So other
-// devices learn that their books are out of date, without listing the store.
-func (w *Wallet) putBatch(ctx context.Context, name string, data []byte) error {
-	if err := w.records.put(ctx, name, data); err != nil {
-		return err
-	}
-	return w.restamp(ctx)
-}
-
-func (w *Wallet) restamp(ctx context.Context) error {
-	stamp := newNonce()
-	return w.records.put(ctx, stampRecord, stamp[:])
-}
-
-// refreshBooks is readBooks, unless the stamp shows that nothing has been issued since the last.
-func (w *Wallet) refreshBooks(ctx context.Context) error {
-	stamp, err := w.records.get(ctx, stampRecord)
-	b := &w.books
-	b.mu.Lock()
-	current := b.read && err == nil && bytes.Equal(stamp, b.stamp)
-	b.mu.Unlock()
-	if current {
-		return nil
-	}
-	if err := w.readBooks(ctx); err != nil {
-		return err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.read, b.stamp = true, stamp
-	return nil
-}
-
-// doubt is for when batches may have come with no stamp: from a backup, or a call that failed.
-func (b *books) doubt() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.read = false
-}
-
-// readBooks takes in the batches that are new to the wallet.
+// readBooks takes in the batches that are new to the wallet. Only a listing shows them all, as their writer may die at any moment.
 func (w *Wallet) readBooks(ctx context.Context) error {
 	own, err := w.look(ctx)
 	if err != nil {

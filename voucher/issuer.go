@@ -58,7 +58,7 @@ func (w *Wallet) Issue(ctx context.Context, value Value, count int) ([]Serial, e
 	name := w.batchName(&b, w.keys)
 	vouchers, err := w.mint(ctx, value, b.serials)
 	if err == nil { // the serials first, so that Tally knows of every voucher that exists
-		err = w.putBatch(ctx, name, b.encode())
+		err = w.records.put(ctx, name, b.encode())
 	}
 	if err == nil {
 		err = w.keep(ctx, vouchers)

@@ -48,7 +48,7 @@ func (w *Wallet) newLedger(dated bool, wanted func(Terms) bool) *ledger {
 const reportsAhead = 256
 
 func (l *ledger) enterAll(ctx context.Context, reports [][]byte, progress func(done int)) ([]Entry, error) {
-	if err := l.refreshBooks(ctx); err != nil {
+	if err := l.readBooks(ctx); err != nil {
 		return nil, err
 	}
 	entries := make([]Entry, 0, len(reports))

@@ -60,7 +60,7 @@ func (w *Wallet) IssueLinks(ctx context.Context, name string, value Value, count
 	}
 	b := LinkBatch{value: value, count: uint32(count)}
 	b.id = batchID(w.derive("batch", append(b.encode(), name...)))
-	if err := w.putBatch(ctx, linksRecord+w.records.tag(b.encode()), b.encode()); err != nil {
+	if err := w.records.put(ctx, linksRecord+w.records.tag(b.encode()), b.encode()); err != nil {
 		return LinkBatch{}, err
 	}
 	return b, nil

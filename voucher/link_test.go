@@ -218,9 +218,13 @@ func aWalletListsItsStoreOnlyWhenItMust(n *town) {
 	must(issuer.Issue(n.ctx, n.euro.Of(5), 3))
 	must(issuer.Tally(n.ctx, n.euro, nil))
 	before := store.Load()
-	must(issuer.Tally(n.ctx, n.euro, [][]byte{n.payAccount(issuer, n.euro.Of(2))}))
+	report := n.payAccount(issuer, n.euro.Of(2))
+	must(issuer.Check(n.ctx, report))
 	if listed := store.Load() - before; listed != 0 {
-		n.Errorf("a payment and a tally listed the store %d times", listed)
+		n.Errorf("a payment and its check listed the store %d times", listed)
+	}
+	if must(issuer.Tally(n.ctx, n.euro, [][]byte{report, report})); store.Load()-before != 1 {
+		n.Errorf("a tally listed the store %d times", store.Load()-before)
 	}
 	must(twin.Issue(n.ctx, n.euro.Of(5), 1))
 	if left := must(issuer.Tally(n.ctx, n.euro, nil)).Unredeemed; len(left) != 4 {

@@ -20,7 +20,6 @@ const (
 	abortedRecord = "a" // a payment whose deal aborted, or in a till one that came too late for its account
 	issuedRecord  = "i" // a value, and the serials that were issued with it
 	linksRecord   = "l" // a batch of links
-	stampRecord   = "n" // the whole name. Its contents change with each batch, which no other record's do
 	signedRecord  = "s" // before a bill's tag, that a device has signed a payment of it
 	doneRecord    = "d" // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 )
@@ -102,6 +101,9 @@ func receiptIn(name string) (receipt string, ok bool) {
 	receipt = strings.TrimPrefix(name, doneRecord)
 	return receipt, strings.HasPrefix(receipt, paidRecord) || strings.HasPrefix(receipt, abortedRecord)
 }
+
+// isMarker reports whether a record's name is all that it has to say.
+func isMarker(name string) bool { return name[:1] == doneRecord || name[:1] == signedRecord }
 
 // roles are the parties to a deal whose keys a copy of the wallet has. Two copies with chips of their own can pay each
 // other through one account, and neither can keep the other's outputs. So each party has its own open record.

@@ -80,8 +80,11 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 	if err != nil {
 		return err
 	}
-	names := r.stores.named(heldRecord, unsureRecord, openRecord, paidRecord, abortedRecord, issuedRecord, linksRecord, doneRecord)
-	return each(ctx, slices.DeleteFunc(names, func(name string) bool { return !r.lacks(s, name) }), func(_ int, name string) error {
+	forgotten := r.stores.forgottenBills()
+	names := slices.DeleteFunc(r.stores.named(""), func(name string) bool {
+		return !r.lacks(s, name) || name[:1] == signedRecord && forgotten[tagIn(name)]
+	})
+	return each(ctx, names, func(_ int, name string) error {
 		var found []byte
 		err := r.stores.read(ctx, name, func(data []byte) error {
 			found = data
@@ -90,10 +93,7 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 		if found == nil {
 			return err
 		}
-		if err := s.put(ctx, name, found); err != nil || s != r.stores[0] || !strings.Contains(issuedRecord+linksRecord, name[:1]) {
-			return err
-		}
-		return r.restamp(ctx) // a batch has come from the backup
+		return s.put(ctx, name, found)
 	})
 }
 
@@ -136,7 +136,20 @@ func (r *reconciliation) lacks(s *shelf, name string) bool {
 	return true
 }
 
-// prune deletes spent vouchers, and each superseded record whose successor the store has.
+// forgottenBills returns the tags of the bills that have a forgotten receipt.
+func (all shelves) forgottenBills() map[string]bool {
+	bills := map[string]bool{}
+	for _, s := range all {
+		for name := range s.names {
+			if receipt, ok := receiptIn(name); ok && receipt != name {
+				bills[tagIn(receipt)] = true
+			}
+		}
+	}
+	return bills
+}
+
+// prune deletes spent vouchers, the marks that forgotten bills were signed, and each superseded record whose successor the store has.
 func (r *reconciliation) prune(ctx context.Context, s *shelf, superseded []string) error {
 	names := slices.DeleteFunc(superseded, func(name string) bool {
 		switch name[:1] {
@@ -147,9 +160,12 @@ func (r *reconciliation) prune(ctx context.Context, s *shelf, superseded []strin
 		}
 		return false
 	})
+	forgotten := shelves{s}.forgottenBills()
 	r.mu.Lock()
 	for name := range s.names {
-		if voucher := voucherIn(name); strings.HasPrefix(voucher, heldRecord) && r.spent[tagIn(voucher)] {
+		if name[:1] == signedRecord && forgotten[tagIn(name)] {
+			names = append(names, name)
+		} else if voucher := voucherIn(name); strings.HasPrefix(voucher, heldRecord) && r.spent[tagIn(voucher)] {
 			names = append(names, name)
 		}
 	}

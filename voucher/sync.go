@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -37,7 +36,8 @@ func (w *Wallet) SyncWith(ctx context.Context, backup Store) (open int, err erro
 //
 //   - Every voucher is looked up. If it is spent it is deleted everywhere, and if not it is written everywhere. With no
 //     answer it is backed up, but neither restored nor deleted. A store that it has left gets it as an unsure record.
-//   - All other records merge by union. One is deleted only from a store that has all that follows from it.
+//   - All other records merge by union, also those of kinds that this release does not know.
+//     One is deleted only from a store that has all that follows from it.
 type reconciliation struct {
 	*Wallet
 	stores shelves
@@ -54,7 +54,6 @@ func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 		err = w.reconcileOnce(ctx, backups)
 	}
 	w.synced.Store(err == nil)
-	w.books.doubt()
 	return err
 }
 
@@ -235,7 +234,7 @@ func (r *reconciliation) scrub(ctx context.Context) error {
 		}
 		names := slices.DeleteFunc(shelves{s}.named(kinds...), func(name string) bool {
 			_, sound := r.scrubbed.Load(storedAt{i > 0, name})
-			return sound || strings.Contains(doneRecord+signedRecord+stampRecord, name[:1]) // whose contents do not matter
+			return sound || isMarker(name)
 		})
 		return each(ctx, names, func(_ int, name string) error {
 			return shelves{s}.read(ctx, name, func([]byte) error {

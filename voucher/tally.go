@@ -87,7 +87,7 @@ func (c *Credit) add(part Part) {
 // Tally is an issuer's account of the vouchers on some terms. Redeemed and Unredeemed add up to what it has issued.
 type Tally struct {
 	Redeemed   map[string]uint64 // what is owed, by account
-	Unredeemed map[Serial]uint64 // what is left of each voucher, if anything, whoever holds it
+	Unredeemed map[Serial]uint64 // what is left of each voucher, if anything, whoever holds it. A link that was taken back stays here
 	// Refused has the reports that were not credited in full, by their place in the list. Give an ErrUnsettled one again.
 	Refused map[int]error
 

@@ -1,4 +1,3 @@
-import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
 import { join, ZERO_HASH } from "../verify/bytes.js";
 import type { Core, Reconciliation } from "./core.js";
@@ -24,7 +23,6 @@ export async function issue(core: Core, given: Value, count: number, options: Ca
   // The serials go first, so that a tally knows of every voucher that exists.
   const name = batchName(core, { value, serials }, keys);
   await records.put(name, encodeBatch({ value, serials }), options);
-  await records.put(Kind.stamp, utf8ToBytes(newNonce()), options);
   await each(serials, options, (serial) => holdings.keep([mint(keys, value, serial)], options));
   await records.markDone(name, options);
   return serials;

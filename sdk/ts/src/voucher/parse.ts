@@ -187,3 +187,12 @@ export function parseBatch(data: Uint8Array): Batch {
     serials: r.list(r.left / NONCE_BYTES, () => readNonce(r)),
   }));
 }
+
+/** The record of a batch of links. Each serial is its ID, and then the link's number in four bytes. */
+export function parseLinkBatch(data: Uint8Array): { value: Value; id: string; count: number } {
+  return Reader.whole(data, "record", (r) => ({
+    value: readValue(r),
+    id: toHex(r.bytes(NONCE_BYTES - 4)),
+    count: r.number(4),
+  }));
+}

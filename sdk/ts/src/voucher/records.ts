@@ -19,7 +19,7 @@ export const Kind = {
   committed: "p", // a payment whose deal committed
   aborted: "a",
   issued: "i", // a value, and the serials that were issued with it
-  stamp: "n", // the whole name. Its contents change with each batch, so that Go devices read their books again
+  links: "l", // a batch of links
   signed: "s", // before a bill's tag, that a device has signed a payment of it. Go devices list the store only then
   done: "d", // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 } as const;
@@ -52,6 +52,9 @@ export const receiptsOf = (open: string) =>
 
 /** The name of the receipt that a record is, or marks as forgotten. */
 export const receiptIn = (name: string) => /^d?([pa].*)/.exec(name)?.[1];
+
+/** Whether a record's name is all that it has to say. */
+export const isMarker = (name: string) => name[0] === Kind.done || name[0] === Kind.signed;
 
 /** The voucher's name in that of a held or an unsure record. */
 export const voucherIn = (name: string) => name.replace(/^u/, "");

@@ -49,7 +49,8 @@ async function fill(r: Reconciliation, s: Shelf, old: readonly string[]): Promis
     if (!s.has(name) || replaces) missing.set(name, () => encodeVoucher(h));
   }
   await each([...missing], options, ([name, encode]) => s.put(name, encode()));
-  const lacking = named(stores, ...Object.values(Kind)).filter((name) => lacks(r, s, name));
+  const isStale = marksForgottenBill(stores);
+  const lacking = named(stores, "").filter((name) => lacks(r, s, name) && !isStale(name));
   await each(lacking, options, async (name) => {
     const data = await read(stores, name, (data) => data);
     if (data) await s.put(name, data);
@@ -77,7 +78,14 @@ function lacks({ keys, own, strays, inquiry }: Reconciliation, s: Shelf, name: s
   return !!h && !keys.owns(h.owner, h.nonce) && !known.spent.has(h.id) && (known.unspent.has(h.id) || s !== own);
 }
 
-/** Deletes spent vouchers, and each superseded record whose successor the store has. */
+/** Returns a test for the marks that a bill was signed, where the bill has a forgotten receipt. */
+function marksForgottenBill(stores: readonly Shelf[]): (name: string) => boolean {
+  const markers = named(stores, Kind.done + Kind.committed, Kind.done + Kind.aborted);
+  const bills = new Set(markers.map((name) => tagIn(name.slice(1))));
+  return (name) => name[0] === Kind.signed && bills.has(tagIn(name));
+}
+
+/** Deletes spent vouchers, the marks that forgotten bills were signed, and each superseded record whose successor the store has. */
 async function prune({ holdings, options }: Reconciliation, s: Shelf, old: readonly string[]): Promise<void> {
   const isForgotten = (receipt: string) => s.has(Kind.done + receipt);
   const succeeded = old.filter((name) =>
@@ -86,7 +94,7 @@ async function prune({ holdings, options }: Reconciliation, s: Shelf, old: reado
       : !isReceipt(name) || isForgotten(name),
   );
   const spent = named([s], Kind.held, Kind.unsure).filter((name) => holdings.spent.has(tagIn(voucherIn(name))));
-  const names = [...succeeded, ...spent];
+  const names = [...succeeded, ...spent, ...named([s], Kind.signed).filter(marksForgottenBill([s]))];
   for (const name of names) s.names.delete(name);
   await s.records.delete(names, options);
 }

@@ -3,7 +3,8 @@
 //
 // - Every voucher is looked up. If it is spent it is deleted everywhere, and if not it is written everywhere. With no
 //   answer it is backed up, but neither restored nor deleted. A store that it has left gets it as an unsure record.
-// - All other records merge by union. One is deleted only from a store that has all that follows from it.
+// - All other records merge by union, also those of kinds that this release does not know.
+//   One is deleted only from a store that has all that follows from it.
 
 import type { CallOptions } from "../client/options.js";
 import { Stop } from "../stop.js";
@@ -12,7 +13,7 @@ import { Detour } from "./detour.js";
 import { Inquiry } from "./inquiry.js";
 import { finishBatches } from "./issuer.js";
 import { parseStoredPayment, parseVoucher } from "./parse.js";
-import { dealTagIn, each, Kind, Records, tagIn, voucherIn } from "./records.js";
+import { dealTagIn, each, isMarker, Kind, Records, tagIn, voucherIn } from "./records.js";
 import { readReceipts, replayReceipts } from "./replay.js";
 import { settleOutbox } from "./settle.js";
 import { isDamage, load, named, Shelf, throwAny, WithheldError } from "./shelf.js";
@@ -129,8 +130,8 @@ async function read({ holdings, keys, own, stores, strays, options }: Reconcilia
  */
 async function scrub({ holdings: { scrubbed }, own, stores, options }: Reconciliation): Promise<void> {
   for (const s of stores) {
-    const [sound, kind] = s === own ? [scrubbed.own, Kind.issued] : [scrubbed.backup, ""];
-    const names = named([s], kind).filter((name) => s.has(name) && !sound.has(name) && name[0] !== Kind.done);
+    const [sound, kinds] = s === own ? [scrubbed.own, [Kind.issued, Kind.links]] : [scrubbed.backup, [""]];
+    const names = named([s], ...kinds).filter((name) => s.has(name) && !sound.has(name) && !isMarker(name));
     await each(names, options, (name) => s.read(name, () => sound.add(name)));
   }
 }

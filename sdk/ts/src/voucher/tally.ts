@@ -3,7 +3,7 @@ import type { Hash } from "../verify/bytes.js";
 import { accountIn } from "./account.js";
 import { type Core, latest } from "./core.js";
 import { demand, hasCode, VoucherError } from "./errors.js";
-import { parseBatch, parsePayment } from "./parse.js";
+import { parseBatch, parseLinkBatch, parsePayment } from "./parse.js";
 import { cover } from "./payment.js";
 import { checkInTime, checkPayment, committedIn } from "./prover.js";
 import { Kind } from "./records.js";
@@ -14,7 +14,7 @@ import { checkIssuer, sameTerms, type Terms } from "./terms.js";
 export interface Tally {
   /** What is owed, by account. A sum of amounts may be more than a number can hold. */
   readonly redeemed: Map<string, bigint>;
-  /** What is left of each voucher, if anything, by serial, whoever holds it. */
+  /** What is left of each voucher, if anything, by serial, whoever holds it. A link that was taken back stays here. */
   readonly unredeemed: Map<string, number>;
   /** The reports that were not credited in full, by their place in the list. Give an "unsettled" one again. */
   readonly refused: Map<number, VoucherError>;
@@ -25,15 +25,8 @@ export interface Tally {
 }
 
 export async function tally(core: Core, terms: Terms, reports: readonly Uint8Array[], options: CallOptions) {
-  const { keys, holdings } = core;
-  checkIssuer(terms, keys.issuer);
-  const own = await holdings.look(options);
-  const batches = await load([own], named([own], Kind.issued), parseBatch, options);
-  throwAny(await own.problems());
-  const issued = new Map<string, number>();
-  for (const { value, serials } of batches.values()) {
-    if (sameTerms(value, terms)) for (const serial of serials) issued.set(serial, value.amount);
-  }
+  checkIssuer(terms, core.keys.issuer);
+  const issued = await readBooks(core, terms, options);
   const t: Tally = {
     redeemed: new Map(),
     unredeemed: new Map(issued),
@@ -56,6 +49,23 @@ export async function tally(core: Core, terms: Terms, reports: readonly Uint8Arr
     }
   }
   return t;
+}
+
+/** The amount with which each serial on some terms was issued, as a voucher or as a link. */
+async function readBooks({ holdings }: Core, terms: Terms, options: CallOptions): Promise<Map<string, number>> {
+  const own = await holdings.look(options);
+  const batches = await load([own], named([own], Kind.issued), parseBatch, options);
+  const linked = await load([own], named([own], Kind.links), parseLinkBatch, options);
+  throwAny(await own.problems());
+  const issued = new Map<string, number>();
+  for (const { value, serials } of batches.values()) {
+    if (sameTerms(value, terms)) for (const serial of serials) issued.set(serial, value.amount);
+  }
+  for (const { value, id, count } of linked.values()) {
+    if (!sameTerms(value, terms)) continue;
+    for (let i = 0; i < count; i++) issued.set(id + i.toString(16).padStart(8, "0"), value.amount);
+  }
+  return issued;
 }
 
 async function checkReport(core: Core, terms: Terms, report: Uint8Array, options: CallOptions) {
