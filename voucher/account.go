@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -60,31 +59,14 @@ func (d *deal) lastBound(known facts) (round uint64) {
 	return round
 }
 
-// certifiedAt returns the date of the round in which a deal committed. No party, and no gateway, can choose it.
-func (w *Wallet) certifiedAt(ctx context.Context, d *deal) (time.Time, error) {
-	round, err := w.committedIn(ctx, d)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return w.dateOf(ctx, round)
-}
-
-func (w *Wallet) dateOf(ctx context.Context, round uint64) (time.Time, error) {
-	checkpoint, err := w.client.Round(ctx, round)
-	if err != nil {
-		return time.Time{}, unsettled(fmt.Errorf("fetch the date of round %d: %w", round, err))
-	}
-	return time.UnixMilli(checkpoint.Time), nil
-}
-
 // checkInTime is ErrLapsed for a committed payment to an account that its issuer will not credit, as it came too late.
 func (w *Wallet) checkInTime(ctx context.Context, p *payment) error {
 	if accountIn(p.payee) == "" || p.price.Lapses == 0 {
 		return nil
 	}
-	at, err := w.certifiedAt(ctx, p.deal)
+	round, err := w.committedIn(ctx, p.deal)
 	if err != nil {
 		return err
 	}
-	return p.price.checkLapseAt(at)
+	return w.checkRound(ctx, p.price.Terms, round)
 }

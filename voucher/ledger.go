@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/keelstone/client"
@@ -35,13 +34,10 @@ type ledger struct {
 	drawn   map[Serial]uint64
 	reread  bool // the books have been read again, for a serial that they lacked
 	hurried bool // the token has refused to fetch ahead, which is then left off
-
-	mu    sync.Mutex
-	dates map[uint64]time.Time // by round
 }
 
 func (w *Wallet) newLedger(dated bool, wanted func(Terms) bool) *ledger {
-	return &ledger{Wallet: w, wanted: wanted, dated: dated, counted: map[proof.Hash]Entry{}, drawn: map[Serial]uint64{}, dates: map[uint64]time.Time{}}
+	return &ledger{Wallet: w, wanted: wanted, dated: dated, counted: map[proof.Hash]Entry{}, drawn: map[Serial]uint64{}}
 }
 
 // reportsAhead is how many reports' proofs and dates are fetched together.
@@ -103,7 +99,13 @@ func (l *ledger) enterOne(ctx context.Context, p *payment) Entry {
 	}
 	var at time.Time
 	if l.needsDate(p) {
-		at, err = l.date(ctx, round)
+		at, err = l.dateOf(ctx, round)
+	}
+	var lapsed error
+	if err == nil {
+		if err = l.checkRound(ctx, p.price.Terms, round); errors.Is(err, ErrLapsed) {
+			lapsed, err = err, nil
+		}
 	}
 	if err == nil && !l.reread && slices.ContainsFunc(p.paid, func(h *history) bool { return l.books.amountOf(h) == 0 }) {
 		if err = l.readBooks(ctx); err != nil {
@@ -115,29 +117,13 @@ func (l *ledger) enterOne(ctx context.Context, p *payment) Entry {
 		return Entry{Err: err}
 	}
 	var e Entry
-	e.Credit, e.Err = l.credit(p, p.price.checkLapseAt(at), l.drawn)
+	e.Credit, e.Err = l.credit(p, lapsed, l.drawn)
 	e.Time = at
 	l.counted[e.Key] = e
 	return e
 }
 
 func (l *ledger) needsDate(p *payment) bool { return l.dated || p.price.Lapses != 0 }
-
-func (l *ledger) date(ctx context.Context, round uint64) (time.Time, error) {
-	l.mu.Lock()
-	at, known := l.dates[round]
-	l.mu.Unlock()
-	if known {
-		return at, nil
-	}
-	at, err := l.dateOf(ctx, round)
-	if err == nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.dates[round] = at
-	}
-	return at, err
-}
 
 // fetchAhead fills the caches that enterOne reads. It decides nothing, so a failure only leaves enterOne more to ask.
 func (l *ledger) fetchAhead(ctx context.Context, payments []*payment) {
@@ -167,12 +153,15 @@ func (l *ledger) fetchAhead(ctx context.Context, payments []*payment) {
 	var rounds []uint64
 	for _, p := range payments {
 		if l.needsDate(p) && p.deal.decide(q.known) == committed {
-			rounds = append(rounds, p.deal.lastBound(q.known))
+			round := p.deal.lastBound(q.known)
+			if rounds = append(rounds, round); p.price.checkLapse() != nil {
+				rounds = append(rounds, round-1)
+			}
 		}
 	}
 	slices.Sort(rounds)
 	l.hurried = each(ctx, slices.Compact(rounds), func(_ int, round uint64) error {
-		_, err := l.date(ctx, round)
+		_, err := l.dateOf(ctx, round)
 		return err
 	}) != nil
 }

@@ -33,6 +33,7 @@ type Wallet struct {
 
 	books     books
 	proved    factCache
+	dates     dateCache
 	priority  priority
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
 	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since

@@ -15,7 +15,8 @@ async function town() {
   const [ledger, seed] = [new Ledger(), newSeed()];
   const client = ledger.client(() => {});
   const open = (own = newSeed(), store = new MemoryStore()) => Wallet.open({ client, seed: own, store });
-  const bank = await open(seed);
+  const store = new MemoryStore();
+  const bank = await open(seed, store);
   const terms = { issuer: bank.issuer, text: "EUR", lapses: Math.floor(Date.now() / 1000) + 3600 };
   const of = (amount: number) => amountOf(terms, amount);
   const holder = async (amount: number) => {
@@ -29,7 +30,7 @@ async function town() {
   const lapseAt = (round: number) => {
     ledger.dateOf = (asked) => terms.lapses * 1000 - (asked < round ? 1 : 0);
   };
-  return { ledger, client, seed, open, bank, terms, of, holder, payTo, lapseAt };
+  return { ledger, client, seed, store, open, bank, terms, of, holder, payTo, lapseAt };
 }
 
 test("the payment is the report, and a till's other devices know it", async () => {
@@ -100,6 +101,37 @@ test("a report whose date cannot be fetched is not credited", async () => {
   ledger.dateOf = () => assert.fail("no gateway has the round");
   const { redeemed, refused } = await bank.tally(terms, [report]);
   assert.deepEqual([redeemed.size, refused.get(0)?.code], [0, "unsettled"]);
+});
+
+test("a date that lags credits no late payment", async (t) => {
+  const { ledger, seed, open, terms, of, store, holder, payTo } = await town();
+  const [first, second] = [await holder(1), await holder(1)];
+  const [began, lapsing, newest, never] = [1000, 1060, 1080, Infinity];
+  ledger.round = lapsing - 15;
+  const early = await payTo(first, "shop", of(1));
+  ledger.round = lapsing + 15;
+  const late = await payTo(second, "shop", of(1));
+  const lateRound = ledger.round;
+  ledger.round = newest;
+  const trueDate = (round: number) => (terms.lapses + round - lapsing) * 1000;
+  t.mock.method(Date, "now", () => trueDate(newest));
+  const lagging = (lag: number, until: number) => (round: number) =>
+    trueDate(round <= began || round >= until ? round : Math.max(round - lag, began));
+  // The rounds stop just before the lapse, and go on with a date that stands still.
+  const paused = (until: number) => (round: number) =>
+    trueDate(round >= until ? round : lapsing - 10 - Math.max(lateRound - round - 1, 0));
+  for (const [dateOf, ...codes] of [
+    [trueDate, undefined, "lapsed"],
+    [lagging(3600, never), "unsettled", "lapsed"],
+    [lagging(3600, newest), undefined, "lapsed"],
+    [lagging(25, never), undefined, "lapsed"],
+    [paused(never), undefined, "unsettled"],
+    [paused(newest), undefined, "lapsed"],
+  ] as const) {
+    ledger.dateOf = dateOf;
+    const { refused } = await (await open(seed, store)).tally(terms, [early, late]);
+    assert.deepEqual([refused.get(0)?.code, refused.get(1)?.code], codes);
+  }
 });
 
 test("another store's vouchers are set apart", async () => {

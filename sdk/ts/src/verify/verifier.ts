@@ -32,7 +32,7 @@ export interface Freshness {
 export const ANY_AGE: Freshness = { maxAgeMs: Number.POSITIVE_INFINITY };
 
 /** How far ahead of a certifier's clock a header may be dated. */
-const MAX_CLOCK_LEAD_MS = 5000;
+export const MAX_CLOCK_LEAD_MS = 5000;
 
 function defaultMaxAgeMs({ roundMs }: Network): number {
   return Math.max(30_000, 10 * roundMs);

@@ -18,6 +18,8 @@ export interface Core {
   readonly holdings: Holdings;
   /** The cache of its inquiries. */
   readonly proved: Facts;
+  /** The dates of rounds that it has fetched, in Unix milliseconds. */
+  readonly dates: Map<number, number>;
   readonly priority: Priority;
 }
 

@@ -5,15 +5,15 @@ import { isUsableOwner } from "../verify/owner.js";
 import { verifySpend } from "../verify/spend.js";
 import { accountIn } from "./account.js";
 import type { Core } from "./core.js";
+import { checkRound } from "./dates.js";
 import type { Deal } from "./deal.js";
 import { ABORTED, demand, UNDECIDED, unsettled } from "./errors.js";
 import { type History, spendsIn } from "./history.js";
 import { Inquiry } from "./inquiry.js";
 import type { Payment } from "./payment.js";
-import { checkLapse } from "./terms.js";
 import { checkStatement, checkStep } from "./verify.js";
 
-type Network = Pick<Core, "client" | "proved" | "priority">;
+type Network = Pick<Core, "client" | "proved" | "dates" | "priority">;
 
 /**
  * It throws "unsettled" if the network does not say. It fetches a bundle only when
@@ -56,10 +56,9 @@ export async function committedIn(core: Network, deal: Deal, options: CallOption
 
 /**
  * Throws "lapsed" for a committed payment to an account that its issuer will not credit, as it came
- * too late. That goes by the date of the round in which it committed, which no party and no gateway can choose.
+ * too late. That goes by the round in which it committed, which no party and no gateway can choose.
  */
 export async function checkInTime(core: Network, { bill, deal }: Payment, options: CallOptions): Promise<void> {
   if (!accountIn(bill.payee) || bill.price.lapses === 0) return;
-  const { header } = await core.client.round(await committedIn(core, deal, options), options).catch(unsettled);
-  checkLapse(bill.price, header.time);
+  await checkRound(core, bill.price, await committedIn(core, deal, options), options);
 }

@@ -82,8 +82,8 @@ export function checkValue({ issuer, text, lapses, amount }: Value): Value {
   return Object.freeze({ issuer: plainHex(issuer), text, lapses, amount });
 }
 
-export function lapsed({ text, lapses }: Terms): VoucherError {
-  return new VoucherError("lapsed", `"${text}" ended at ${new Date(lapses * 1000).toISOString()}`);
+export function lapsed({ text, lapses }: Terms, detail = ""): VoucherError {
+  return new VoucherError("lapsed", `"${text}" ended at ${new Date(lapses * 1000).toISOString()}${detail}`);
 }
 
 export function checkLapse(terms: Terms, atMs = Date.now()): void {

@@ -53,6 +53,7 @@ export class Wallet {
       records,
       holdings: new Holdings(keys, records),
       proved: new Facts(),
+      dates: new Map(),
       priority: new Priority(),
     };
     this.#payer = new Payer(this.#core);
