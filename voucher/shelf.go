@@ -80,6 +80,13 @@ func (s *shelf) put(ctx context.Context, name string, data []byte) error {
 	return nil
 }
 
+func (s *shelf) delete(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		delete(s.names, name)
+	}
+	return s.records.delete(ctx, names...)
+}
+
 // problems says which of the records that are still there could not be read, but for some excuses.
 func (s *shelf) problems(ctx context.Context, excuses ...error) error {
 	maps.DeleteFunc(s.unread, func(_ string, err error) bool {

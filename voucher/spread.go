@@ -170,10 +170,7 @@ func (r *reconciliation) prune(ctx context.Context, s *shelf, superseded []strin
 		}
 	}
 	r.mu.Unlock()
-	for _, name := range names {
-		delete(s.names, name)
-	}
-	return s.records.delete(ctx, names...)
+	return s.delete(ctx, names...)
 }
 
 // hasReceipt reports whether the store has the receipt of an open record's deal.

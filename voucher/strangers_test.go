@@ -1,6 +1,7 @@
 package voucher
 
 import (
+	"cmp"
 	"strconv"
 	"testing"
 	"time"
@@ -9,7 +10,7 @@ import (
 func TestAStrangerCannotFillATillsStore(t *testing.T) {
 	inTown(t, sideBySide(
 		spentVouchersLeaveNothing, aLiveVoucherLeavesFewRecords, aPaymentPastTheBoundIsNotLost,
-		importsThatGiveNothingLeaveNothing, aStalePhoneSoonHearsOfItsAbort,
+		importsThatGiveNothingLeaveNothing, aStalePhoneSoonHearsOfItsAbort, manySalesLeaveOneReceiptForEachRefund,
 	))
 }
 
@@ -117,4 +118,33 @@ func aStalePhoneSoonHearsOfItsAbort(n *town) {
 	payment := n.sign(stale, sale)
 	want(n, sale.Collect(n.ctx, payment), ErrAborted)
 	want(n, stale.Await(n.within(5*time.Second), payment), ErrAborted)
+}
+
+// The stranger pays each of many sales with a spent voucher and a live one, and then does so again with the refund.
+func manySalesLeaveOneReceiptForEachRefund(n *town) {
+	cheat, spent := n.cheat()
+	n.fund(cheat, n.euro.Of(1))
+	till, server, live, old := n.wallet(), newMemory(), firstVoucher(cheat), storeOf(cheat).backup()
+	for range 4 {
+		var first *payment
+		for i := range 3 {
+			sale := must(till.Invoice(n.ctx, n.euro.Of(6)))
+			p := n.variant(cheat, i, sale, spent, live)
+			open, _ := till.openName(p)
+			want(n, newRecords(till.keys, server).put(n.ctx, open, p.encode()), nil) // as if backed up during the sale
+			want(n, sale.Collect(n.ctx, p.encode()), ErrAborted)
+			first = cmp.Or(first, p)
+		}
+		live = live.after(first.deal, refund)
+		must(till.Sync(n.ctx))
+		must(till.SyncWith(n.ctx, server))
+	}
+	till = n.restart(till)
+	must(till.SyncWith(n.ctx, server))
+	if own, backup := len(storeOf(till).records), len(server.records); own != 1 || backup != 1 {
+		n.Fatalf("a stranger with one voucher has left %d records, and %d in the backup", own, backup)
+	}
+	restored := n.reopen(cheat, old)
+	want(n, restored.Import(n.ctx, must(till.Receipts(n.ctx))[0].Payment), nil)
+	n.settled(restored, n.euro.Of(1))
 }

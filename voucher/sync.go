@@ -77,8 +77,8 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 	}
 	// The stores come first, as a gateway that does not answer may use up the call's time.
 	failures = append(failures, r.read(ctx), r.readReceipts(ctx), r.spread(ctx))
-	_, err = w.latest(ctx)
-	if failures = append(failures, err); err == nil {
+	_, offline := w.latest(ctx)
+	if failures = append(failures, offline); offline == nil {
 		failures = append(failures, r.consult(ctx))
 	}
 	failures = append(failures, r.scrub(ctx))
@@ -90,6 +90,9 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 	var unread []error
 	for _, s := range r.stores {
 		unread, failures = append(unread, s.problems(ctx)), append(failures, s.problems(ctx, ErrDamaged))
+	}
+	if err == nil && offline == nil { // last, so that strangers cannot use up the call's time
+		err = r.sweep(ctx)
 	}
 	return cmp.Or(errors.Join(append(failures, err)...), errors.Join(unread...))
 }

@@ -51,6 +51,7 @@ type Wallet struct {
 	openBills map[string]bool         // the tags of the bills that had an open record, sound or not, in the last listing
 	claims    map[string]*claim       // the receipts that are read and not yet accounted for, by name
 	finished  map[string]interest     // the deals from which the wallet has had all, by tag
+	sweeps    map[string]int          // how many calls of Sync have kept each aborted receipt, by name
 }
 
 // Open reads a wallet from its store, or begins a new one. It does not use the network: call Sync when that is there.

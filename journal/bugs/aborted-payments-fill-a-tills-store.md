@@ -26,6 +26,25 @@ Only the chosen rules were built. Without the guard's spend an honest phone with
 
 **Cost.** One lookup for each sale, before its spends. If that fails the payment is stored, as before.
 
-**What remains.** The bound is for each sale, so a stranger with an unspent voucher, who can begin sales at will, leaves up to four receipts for each. A fifth payment that its payer sends itself, and that aborts, leaves no receipt at the till, just as if it had never been handed over.
+**What remains.** The bound is for each sale: [see below](#many-sales). A fifth payment that its payer sends itself, and that aborts, leaves no receipt at the till, just as if it had never been handed over.
 
 **Tests.** `TestAStrangerCannotFillATillsStore` and `voucher-strangers.test.ts`. All cases failed before, but for the stale phone's, which guards the other side. The story *a full sale declines a payment that commits* kills the till at each store call.
+
+## Many sales
+
+**Found by** the tester of outcomes (a model), on real processes.
+
+**How it showed.** A stranger paid 200 sales with one spent voucher and one live cent. The till kept 200 receipts for good, and the stranger kept the cent. In 49 of each 50 the deal had bound nothing.
+
+**Fix.** `Sync` deletes a payee's receipt of an aborted deal, from the store and the backup, on proofs that no voucher can still be bound to it and that each refund is spent. A later receipt has the whole history, so the last one is enough for a refund. Both objections in the table above are met: an old open record is simply settled and swept again, and a receipt is looked up only in the 1st, 2nd, 4th, 8th… call that sees it, for 5 s a call at most.
+
+| Option | Why not |
+|---|---|
+| Drop only what bound nothing | Sales one after another each bind the cent's refund |
+| Look up every voucher before sending, and send no doomed deal | Up to 31 more lookups for an honest sale, an honest stale phone waits a minute for its other vouchers, and a race gets past it |
+
+Neither was built.
+
+**Cost.** `Receipts` no longer lists those aborted payments. A stranger can still keep one receipt for each voucher that it leaves unspent.
+
+**Tests.** `manySalesLeaveOneReceiptForEachRefund` and its twin, which both failed before.

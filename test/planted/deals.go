@@ -61,7 +61,7 @@ var dealBugs = []bug{
 		inTheStory("pay to an account, and lose the till"),
 	plant("ts-wallet-pays-with-no-guard", tsVoucher+"pay.ts", `, options, this.#core.keys.guard(bill.nonce))`, `, options)`).
 		inTheStory("two devices pay one invoice"),
-	plant("ts-wallet-takes-missing-for-spent", tsVoucher+"spread.ts", `prune({ holdings, options }`, `prune({ holdings, options, own }`,
+	plant("ts-wallet-takes-missing-for-spent", tsVoucher+"spread.ts", `prune({ holdings }`, `prune({ holdings, own }`,
 		tsVoucher+"spread.ts", `holdings.spent.has(tagIn(voucherIn(name)))`, `holdings.spent.has(tagIn(voucherIn(name))) || !own.has(name)`).
 		inTheStory("restore"),
 	plant("ts-wallet-takes-listed-for-unspent", tsVoucher+"sync.ts", `await holdings.checkHeld(inquiry, options).catch(note);`, ``).

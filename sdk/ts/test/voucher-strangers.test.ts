@@ -92,3 +92,23 @@ test("a stale phone soon hears of its abort", async () => {
   await assert.rejects(stale.wait(payment), { code: "aborted" });
   assert(ledger.round < began + 5);
 });
+
+test("many sales leave one receipt for each refund", async () => {
+  const { cheat, spent, live, till, config, variant, left } = await scene();
+  const server = new MemoryStore();
+  for (let burst = 0, h = live; burst < 4; burst++) {
+    const sales = await Promise.all([1, 2, 3].map(() => till.invoice(cheat.of(6))));
+    const payments = await Promise.all(sales.map((sale) => variant(sale, spent, h)));
+    for (const [i, payment] of payments.entries())
+      await assert.rejects(sales[i]?.collect(payment) as Promise<void>, { code: "aborted" });
+    h = after(h, parsePayment(payments[0] as Uint8Array).deal, "refund") ?? h;
+    for (const [name, data] of config.store.records) server.records.set(name, data);
+    await till.sync();
+    await till.syncWith(server);
+  }
+  const restarted = await Wallet.open(config);
+  await restarted.syncWith(server);
+  assert.deepEqual([left(), server.named("a").length], [1, 1]);
+  for (const { payment } of await restarted.receipts()) await cheat.wallet.import(payment);
+  assert.deepEqual(await cheat.settled(cheat.wallet), [1]);
+});

@@ -178,7 +178,7 @@ describe("the two libraries agree", { concurrency: true }, () => {
         for (const saver of languages) {
           const [home, backup] = [await copyOf(homes[who]), newHome(homes[who].seed)];
           const app = await saver(home);
-          await app("sync with", { text: backup.folder });
+          for (const _ of ["first", "to delete the unsure record"]) await app("sync with", { text: backup.folder });
           assert.deepEqual(await namesIn(backup), await namesIn(home), `${who}'s backup ${saver.name}`);
           views.push({ ...(await view(app)), names: await namesIn(home) });
           for (const restorer of languages) {
@@ -194,7 +194,7 @@ describe("the two libraries agree", { concurrency: true }, () => {
         const [euroBooks, briefBooks] = views[0]?.tallies.map((lines) =>
           lines.map((line) => line.replace(/ [0-9a-f]{32} /, " ")).sort(),
         ) ?? [[], []];
-        // The link that was taken back was never redeemed, and so is one of the two of 100.
+        // One of the two of 100 is the link that was taken back.
         assert.deepEqual(euroBooks, [
           ...["redeemed Go's shop 37", "redeemed till 13", "refused 2", "refused 3", "refused 4"],
           ...["unissued Go's shop 9", "unredeemed 100", "unredeemed 100", "unredeemed 50", "unredeemed 50"],

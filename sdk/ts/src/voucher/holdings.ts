@@ -41,6 +41,8 @@ export class Holdings {
   readonly claims = new Map<string, { readonly outputs: readonly Hash[]; readonly part: Interest }>();
   /** The deals from which the wallet has had all, by tag. */
   readonly finished = new Map<string, Interest>();
+  /** How many calls of `sync` have kept each aborted receipt, by name. */
+  sweeps = new Map<string, number>();
   /** The records that `sync` has found sound. */
   readonly scrubbed = { own: new Set<string>(), backup: new Set<string>() };
   /** The token has failed a redemption, and no `redeem` has caught up since. */

@@ -13,7 +13,7 @@ import { Inquiry } from "./inquiry.js";
 import type { Payment } from "./payment.js";
 import { checkStatement, checkStep } from "./verify.js";
 
-type Network = Pick<Core, "client" | "proved" | "dates" | "priority">;
+type Network = Pick<Core, "client" | "proved" | "priority">;
 
 /**
  * It throws "unsettled" if the network does not say. It fetches a bundle only when
@@ -58,7 +58,7 @@ export async function committedIn(core: Network, deal: Deal, options: CallOption
  * Throws "lapsed" for a committed payment to an account that its issuer will not credit, as it came
  * too late. That goes by the round in which it committed, which no party and no gateway can choose.
  */
-export async function checkInTime(core: Network, { bill, deal }: Payment, options: CallOptions): Promise<void> {
+export async function checkInTime(core: Core, { bill, deal }: Payment, options: CallOptions): Promise<void> {
   if (!accountIn(bill.payee) || bill.price.lapses === 0) return;
   await checkRound(core, bill.price, await committedIn(core, deal, options), options);
 }

@@ -62,6 +62,11 @@ export class Shelf {
     this.unread.delete(name);
   }
 
+  delete(names: readonly string[]): Promise<void> {
+    for (const name of names) this.names.delete(name);
+    return this.records.delete(names, this.#options);
+  }
+
   /** Why the records that are still there could not be read, but for some excuses. */
   async problems(excused = (_: unknown) => false): Promise<unknown[]> {
     const unread = [...this.unread].filter(([, problem]) => !excused(problem));

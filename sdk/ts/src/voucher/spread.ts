@@ -86,7 +86,7 @@ function marksForgottenBill(stores: readonly Shelf[]): (name: string) => boolean
 }
 
 /** Deletes spent vouchers, the marks that forgotten bills were signed, and each superseded record whose successor the store has. */
-async function prune({ holdings, options }: Reconciliation, s: Shelf, old: readonly string[]): Promise<void> {
+async function prune({ holdings }: Reconciliation, s: Shelf, old: readonly string[]): Promise<void> {
   const isForgotten = (receipt: string) => s.has(Kind.done + receipt);
   const succeeded = old.filter((name) =>
     name[0] === Kind.open
@@ -94,7 +94,5 @@ async function prune({ holdings, options }: Reconciliation, s: Shelf, old: reado
       : !isReceipt(name) || isForgotten(name),
   );
   const spent = named([s], Kind.held, Kind.unsure).filter((name) => holdings.spent.has(tagIn(voucherIn(name))));
-  const names = [...succeeded, ...spent, ...named([s], Kind.signed).filter(marksForgottenBill([s]))];
-  for (const name of names) s.names.delete(name);
-  await s.records.delete(names, options);
+  await s.delete([...succeeded, ...spent, ...named([s], Kind.signed).filter(marksForgottenBill([s]))]);
 }

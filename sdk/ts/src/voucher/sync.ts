@@ -19,6 +19,7 @@ import { settleOutbox } from "./settle.js";
 import { isDamage, load, named, Shelf, throwAny, WithheldError } from "./shelf.js";
 import { spread } from "./spread.js";
 import type { Store } from "./store.js";
+import { sweep } from "./sweep.js";
 
 async function begin(core: Core, options: CallOptions): Promise<Reconciliation> {
   const own = await core.holdings.look(options);
@@ -57,11 +58,13 @@ async function reconcileOnce(core: Core, backup: Store | undefined, options: Cal
   if (backup) await new Shelf(new Records(core.keys, backup), options).list().then((s) => stores.push(s), note);
   // The stores come first, as a gateway that does not answer may use up the call's time.
   for (const step of [read, readReceipts, spread]) await step(r).catch(note);
-  if (await latest(core, options).catch(note)) await consult(r).catch(note);
+  const online = await latest(core, options).catch(note);
+  if (online) await consult(r).catch(note);
   await scrub(r).catch(note);
   // New listings show what came of the deals that were settled meanwhile, by this call or another.
   if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
   for (const s of stores) await s.problems().then((problems) => problems.forEach(note), note);
+  if (online) await sweep(r).catch(note); // last, so that strangers cannot use up the call's time
   throwAny(failures);
 }
 
