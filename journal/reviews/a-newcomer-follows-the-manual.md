@@ -53,7 +53,7 @@ After the loss of every disk, `recover` refuses for good if the archive has a ro
 | Write both halves as one object | Each shard writes its own leaves, so this needs a commit across shards in the archive. Not tried |
 | Say so, and name the way out | Done: the leaves up to the round before are imported into a new network |
 
-The bug stays open, with `TestOpenANetworkComesBackFromAnArchiveThatEndsWithinARound`.
+This and the next were [fixed later](../bugs/recover-refuses-an-archive-that-ends-within-a-round.md).
 
 ## A last round with no roots
 

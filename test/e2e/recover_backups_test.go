@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -81,42 +81,85 @@ func TestANetworkWithNoSpendsComesBackFromItsArchive(t *testing.T) {
 	})
 }
 
-// The disks are lost after the archive has taken one half of a round, and before it has the other.
-func TestOpenANetworkComesBackFromAnArchiveThatEndsWithinARound(t *testing.T) {
+// The disks are lost after the archive has taken a round's certificate, and before it has its leaves.
+func TestANetworkComesBackFromAnArchiveThatEndsWithinARound(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		n := startArchived(t)
 		n.loseAllButBackups(func() {})
 		for _, folder := range []string{"leaves", "spends"} {
-			names := n.objects(folder)
-			n.must(os.Remove(filepath.Join(n.place, names[len(names)-1])))
+			n.removeFrom(folder, n.lastSpends())
 		}
-		out := n.resumeAndAwait(n.recoverAll())
-		known.Check(t, out.Code == exitDone, "recover exited with %d: %s", out.Code, out.Stderr)
-		if out.Code != exitDone && !strings.Contains(out.Stderr, "the network was not changed") {
-			t.Errorf("it refused too late: %s", out.Stderr)
+		whole := n.refusedUpTo("without all its leaves")
+		if out := n.Run("recover", "--dir", n.Folder(), "--shard", "all", "--give-up-after", fmt.Sprint(whole-1)); out.Code != exitError {
+			t.Errorf("it gives up a whole round: %s", out.Stdout)
 		}
+		n.giveUpAfter(whole).is("certified_again", 0)
+		n.spend(exitConflict, "before", "carol")
+		n.spend(exitDone, "since", "carol")
+		n.mirror()
 	})
 }
 
-// To start the certifiers again, which other refusals advise, would only lead back here.
-func TestRecoverSaysThatTheArchiveLacksACertificate(t *testing.T) {
+// To start the certifiers again, which other refusals advise, would only lead back to the refusal.
+func TestTheSpendsOfARoundWithNoCertificateAreSentAgain(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		n := startArchived(t)
 		n.loseAllButBackups(func() {})
-		leaves := n.objects("leaves")
-		for _, name := range n.objects("rounds") {
-			if filepath.Base(name) >= filepath.Base(leaves[len(leaves)-1]) { // each is named after its first round
-				n.must(os.Remove(filepath.Join(n.place, name)))
-			}
-		}
-		command := n.recoverAll()
-		if before := command.Stderr.String(); !strings.Contains(before, "without its certificate") {
-			t.Errorf("it asks for `resume` with no warning: %s", before)
-		}
-		if out := n.resumeAndAwait(command); out.Code != exitError || !strings.Contains(out.Stdout, "without its certificate") {
-			t.Errorf("it exited with %d: %s", out.Code, out.Stdout)
-		}
+		n.removeFrom("rounds", n.lastSpends())
+		n.giveUpAfter(n.refusedUpTo("without its certificate")).is("certified_again", 1)
+		n.spend(exitConflict, "before", "carol")
+		n.spend(exitConflict, "since", "carol")
+		n.mirror()
 	})
+}
+
+// lastSpends returns the first round of the last run that has leaves, as it is written in names.
+func (n *archived) lastSpends() string {
+	names := n.objects("spends")
+	first, _, _ := strings.Cut(filepath.Base(names[len(names)-1]), "-")
+	return first
+}
+
+// removeFrom removes the objects from a round on. Each is named after its first.
+func (n *archived) removeFrom(folder, round string) {
+	for _, name := range n.objects(folder) {
+		if filepath.Base(name) >= round {
+			n.must(os.Remove(filepath.Join(n.place, name)))
+		}
+	}
+}
+
+// refusedUpTo requires a warning and then a refusal, and returns the last whole round that this names.
+func (n *archived) refusedUpTo(lack string) (whole int) {
+	command := n.recoverAll()
+	if before := command.Stderr.String(); !strings.Contains(before, lack) {
+		n.t.Errorf("it asks for `resume` with no warning: %s", before)
+	}
+	out := n.resumeAndAwait(command)
+	_, advice, _ := strings.Cut(out.Stdout, "--give-up-after ")
+	_, err := fmt.Sscanf(advice, "%d", &whole)
+	if out.Code != exitError || err != nil || !strings.Contains(out.Stdout, lack) || !strings.Contains(out.Stdout, "the network was not changed") {
+		n.t.Fatalf("it exited with %d: %s", out.Code, out.Stdout)
+	}
+	return whole
+}
+
+// giveUpAfter is interrupted at each step first. It requires that the old archive stays as it is, and goes on with the new one.
+func (n *archived) giveUpAfter(whole int) answer {
+	evidence := func() []string { return slices.Concat(n.objects("rounds"), n.objects("leaves"), n.objects("spends")) }
+	before := evidence()
+	recovery := []string{"recover", "--dir", n.Folder(), "--shard", "all", "--give-up-after", fmt.Sprint(whole), "--json"}
+	for _, step := range []string{"GIVING UP", "give the roots", "published roster", "the restart is certified"} {
+		command := n.Go(recovery...)
+		n.Await("the command to say "+step, func() bool { return command.Done() || strings.Contains(command.Stderr.String(), step) })
+		command.Interrupt()
+	}
+	givenUp := answer{n.t, n.parse(exitDone, n.awaitEnd(n.Go(recovery...))).keys["given_up"].(map[string]any)}
+	if !slices.Equal(before, evidence()) {
+		n.t.Error("the old archive has changed")
+	}
+	n.place = givenUp.is("after_round", whole, "old_archive", n.place).text("new_archive")
+	return givenUp
 }
 
 // recoverAll starts the command, and returns once it asks for `resume`.

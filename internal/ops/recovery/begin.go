@@ -167,7 +167,7 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 	if err := r.Judge.Adopt(look.Handovers, look.Latest.Header); err != nil {
 		return nil, err
 	}
-	err = r.data.ExplainRefusal(ctx, r.checkForward(look), r.holders[theArchive], look.Latest, look.Unavoidable())
+	err = r.explainRefusal(ctx, r.checkForward(look), look)
 	r.noteHolder(earlierAnswer, look.Latest.Header.Round)
 	return look, err
 }
@@ -226,6 +226,9 @@ func (r *recovery) plan(ctx context.Context, restarts []roster.Restart) (*operat
 	}
 	d := r.NewDraft(ctx, r.request)
 	d.Lost, d.Silent, d.Data = r.replicas(), r.silent, map[string]string{}
+	if g := r.givenUp; g != nil {
+		d.Roster.Archive, d.Roster.ArchiveSince = g.NewArchive, g.After+1
+	}
 	for _, s := range restarts {
 		d.Roster.SetRestart(s)
 		d.Data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]

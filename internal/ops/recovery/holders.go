@@ -77,6 +77,30 @@ func (r *recovery) checkForward(look *newlog.Outlook) error {
 	return nil
 }
 
+// explainRefusal replaces an error of checkForward if the certifiers have all the archive's whole rounds, and are only
+// behind a part of a later one. To start them again on their backups would then not help.
+func (r *recovery) explainRefusal(ctx context.Context, refusal error, look *newlog.Outlook) error {
+	newest, reached := r.holders[theArchive], look.Latest.Header.Round
+	if lostdata.CheckForward(theArchive, newest, look.Latest, look.Unavoidable()) == nil {
+		return refusal
+	}
+	lack, whole := r.data.EndsWithinARound(ctx, newest, reached)
+	if lack == "" {
+		return refusal
+	}
+	return fmt.Errorf("%s, but the certifiers know only round %d, and to go back would fork the record: start them on their newest data; "+
+		"or, if that is lost, %s", lack, reached, r.wayOn(whole))
+}
+
+// wayOn is the advice for an archive that ends within a round.
+func (r *recovery) wayOn(whole uint64) string {
+	advice := "see docs/tasks/every-disk-lost.md"
+	if whole > 0 && len(r.survivors()) == 0 && r.givenUp == nil {
+		advice += fmt.Sprintf(". Its last whole round is %d. To go on from there, and let the states that were spent since be spent again, add --give-up-after %[1]d", whole)
+	}
+	return advice
+}
+
 // survivors lists the replicas of the other shards.
 func (r *recovery) survivors() []roster.Node {
 	return slices.DeleteFunc(r.Roster.Aggregators(), func(n roster.Node) bool { return r.all || slices.Contains(r.Shards, n.Shard) })
@@ -88,6 +112,8 @@ type heard struct {
 	replicas map[string]*rollback.Answer
 	archived uint64        // the last round that the archive has anything of
 	shown    []chain.Round // see showArchived
+	warning  string        // that the archive has parts of later rounds than those
+	failure  string        // why none could be shown
 }
 
 func (h *heard) saying(so func(*rollback.Answer) bool) (seats ballot.Seats) {
@@ -206,11 +232,20 @@ func (r *recovery) showArchived(ctx context.Context, h *heard) {
 		return
 	}
 	if h.shown == nil {
-		way, err := r.data.WayToLastArchived(ctx, h.verifier(r.Network), h.oldestEpoch())
+		way, err := r.wayToShow(ctx, h)
 		if err != nil { // and checkForward then refuses certifiers that are behind it
+			if h.archived > 0 && h.failure != err.Error() && ctx.Err() == nil {
+				h.failure = err.Error()
+				r.Say("cannot show the certifiers the archive's last round: " + h.failure)
+			}
 			return
 		}
 		h.shown = way
+		if last := way[len(way)-1].Header.Round; last < h.archived {
+			if lack, whole := r.data.EndsWithinARound(ctx, h.archived, last); lack != "" {
+				h.warning = fmt.Sprintf(". But %s: %s", lack, r.wayOn(whole))
+			}
+		}
 	}
 	for i, round := range h.shown {
 		if i > 0 {
@@ -218,6 +253,19 @@ func (r *recovery) showArchived(ctx context.Context, h *heard) {
 		}
 		r.show(ctx, slices.DeleteFunc(r.Roster.Certifiers(), func(n roster.Node) bool { return !asking.Has(n.Index) }), round)
 	}
+}
+
+// wayToShow goes to the archive's last certified round, unless nothing is left that could have its leaves.
+func (r *recovery) wayToShow(ctx context.Context, h *heard) ([]chain.Round, error) {
+	verifier := h.verifier(r.Network)
+	last, err := r.data.LastCertified(ctx)
+	if err == nil && len(r.survivors()) == 0 && len(r.Backups) == 0 {
+		last, err = r.data.LastToRebuild(ctx, verifier)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.data.WayTo(ctx, last, verifier, h.oldestEpoch())
 }
 
 // oldestEpoch is that of the certifier whose data is furthest back.
@@ -268,12 +316,8 @@ func (h *heard) awaitedWord() string {
 	if len(h.shown) > 0 {
 		last = max(last, h.shown[len(h.shown)-1].Header.Round)
 	}
-	advice := fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
-		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders", last)
-	if len(h.shown) > 0 && h.archived > last {
-		advice += fmt.Sprintf(". But the archive has round %d without its certificate: see docs/tasks/every-disk-lost.md", h.archived)
-	}
-	return advice
+	return fmt.Sprintf("five certifiers to trust their data, which may be an old copy, as fewer than four of them have intact data. "+
+		"If no round after %d was ever certified, run `keelstone resume --last-state` on their folders%s", last, h.warning)
 }
 
 // hearFormerArchives reads the end of each place that was left, unless rounds have been certified since. So

@@ -63,7 +63,10 @@ func shardsIn(cut proof.Cut) (shards []uint16) {
 
 // open readies the search for the shards' data, and the calls to the certifiers.
 func (r *recovery) open(ctx context.Context) error {
-	a, err := r.OpenArchive(ctx, r.Roster.Archive)
+	if err := sudo.MkdirAll(r.Path(operator.RecoveryDir), 0o700, r.Root); err != nil {
+		return err
+	}
+	a, err := r.chooseArchive(ctx)
 	if err != nil { // a backup is no reason to go on: the archive may have later rounds than any node
 		return err
 	}
@@ -75,7 +78,6 @@ func (r *recovery) open(ctx context.Context) error {
 	for _, former := range places {
 		formers = append(formers, func() (*archive.Archive, error) { return r.OpenArchive(ctx, former.Place) })
 	}
-	current := func() *roster.Roster { return r.Roster }
 	r.client = newlog.Client{Network: r.Network, Genesis: r.Genesis, Key: r.Signer, Consult: r.Consult, Waiting: r.Waiting}
 	r.client.View = func() *roster.View { return r.View }
 	r.client.Stored = func(round uint64) []chain.Round {
@@ -88,9 +90,13 @@ func (r *recovery) open(ctx context.Context) error {
 		}
 		return r.data.Stored(ctx, round)
 	}
-	r.data = lostdata.New(lostdata.Config{
-		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.Verifier, Archive: a, Formers: formers, Consult: r.Consult,
-		Shards: r.Shards, Dir: r.Path(operator.RecoveryDir), Say: r.Say, Waiting: r.Waiting,
+	r.data = r.search(a, formers)
+	return nil
+}
+
+func (r *recovery) search(a *archive.Archive, formers []func() (*archive.Archive, error)) *lostdata.Search {
+	return lostdata.New(lostdata.Config{
+		Network: r.Network, Genesis: r.Genesis, Roster: func() *roster.Roster { return r.Roster }, Verifier: r.Verifier,
+		Archive: a, Formers: formers, Consult: r.Consult, Shards: r.Shards, Dir: r.Path(operator.RecoveryDir), Say: r.Say, Waiting: r.Waiting,
 	})
-	return sudo.MkdirAll(r.Path(operator.RecoveryDir), 0o700, r.Root)
 }

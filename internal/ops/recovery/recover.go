@@ -35,6 +35,10 @@ type Loss struct {
 	Backups []string
 	// Without names replicas of other shards, and former archives, that the operator says have no later round than the certifiers.
 	Without []string
+	// GiveUpAfter, if set, is the operator's word that the rounds after this one are lost. It must be the archive's last whole round.
+	GiveUpAfter uint64
+	// Token lets the gateways take those rounds' spends again.
+	Token string
 }
 
 // Recovered is a finished recovery.
@@ -42,6 +46,7 @@ type Recovered struct {
 	Shards   []uint16
 	Replicas []roster.Node
 	Latest   chain.Block
+	GivenUp  *GivenUp // nil unless rounds were
 }
 
 // recovery is one run of Recover.
@@ -58,6 +63,7 @@ type recovery struct {
 	// all is set if the command names no shards, and suspended if a certifier may have suspended them.
 	all, suspended bool
 	holders        map[string]uint64 // the newest round that each has shown: see hearHolders
+	givenUp        *GivenUp          // nil without GiveUpAfter
 	held           []string          // the certifiers that may still need `resume`
 }
 
@@ -82,7 +88,7 @@ func Recover(ctx context.Context, o *operator.Operator, loss Loss) (Recovered, e
 	}
 	o.Say(fmt.Sprintf("a split has ended meanwhile, so shard %d is recovered next", born[0]))
 	more, err := recoverOnce(ctx, o, Loss{Shards: born, Hosts: loss.Hosts, Without: loss.Without})
-	return Recovered{slices.Concat(result.Shards, more.Shards), slices.Concat(result.Replicas, more.Replicas), more.Latest}, err
+	return Recovered{slices.Concat(result.Shards, more.Shards), slices.Concat(result.Replicas, more.Replicas), more.Latest, result.GivenUp}, err
 }
 
 func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result Recovered, err error) {
@@ -92,6 +98,9 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 		}
 	}
 	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprintf("recover {%v %v %v}", loss.Shards, loss.Hosts, loss.Backups), holders: map[string]uint64{}}
+	if loss.GiveUpAfter > 0 {
+		r.request += fmt.Sprint(" after ", loss.GiveUpAfter)
+	}
 	o.Ask(r.request)
 	survey, err := o.Settle(ctx)
 	if err != nil {
@@ -103,13 +112,11 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 	if err == nil {
 		err = r.open(ctx)
 	}
+	defer o.ForgetSuspension()
 	if err != nil {
 		return result, errors.Join(err, r.callOff(ctx))
 	}
-	defer func() {
-		err = errors.Join(err, r.data.Close())
-		o.ForgetSuspension()
-	}()
+	defer func() { err = errors.Join(err, r.data.Close()) }()
 
 	r.held = survey.Held
 	r.client.Waiting = func(what string) { advising(r.Waiting, r.held)(what) }
@@ -123,7 +130,7 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 	if err := cmp.Or(err, r.storeReached(result.Latest.Header.Round)); err != nil {
 		return result, err
 	}
-	result.Shards, result.Replicas = r.Shards, r.replicas()
+	result.Shards, result.Replicas, result.GivenUp = r.Shards, r.replicas(), r.givenUp
 	return result, sudo.RemoveAll(r.journalDir())
 }
 
@@ -132,9 +139,17 @@ func (r *recovery) awaitReplicas(ctx context.Context) (latest chain.Block, err e
 	waiting, laggards := r.Waiting, ""
 	defer func() { r.Waiting = waiting }()
 	r.Waiting = func(what string) { waiting(what + laggards) }
-	err = r.Await(ctx, "the new replicas to start, and to load their leaves", func(s *operator.Survey) bool {
+	const loading = "the new replicas to start, and to load their leaves"
+	err = r.Follow(ctx, loading, func(s *operator.Survey) (string, error) {
 		latest, laggards = s.Latest, r.laggards(s)
-		return r.allServe(s)
+		switch {
+		case !r.allServe(s):
+			return loading, nil
+		case r.givenUp != nil: // before the receipt goes, so that a run which fails here can be resumed
+			laggards = ""
+			return "", r.resend(ctx)
+		}
+		return "", nil
 	})
 	if err != nil {
 		err = fmt.Errorf("%w%s", err, laggards)

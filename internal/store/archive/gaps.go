@@ -249,9 +249,6 @@ func (a *Archive) SignedRun(ctx context.Context, shard uint16, round, limit uint
 	if err != nil || run.Last < round || run.Gap || len(spends) != len(run.Leaves) {
 		return Run{}, nil, err
 	}
-	run.Last = min(run.Last, limit)
-	for len(run.Leaves) > 0 && run.Leaves[len(run.Leaves)-1].Round > run.Last {
-		run.Leaves = run.Leaves[:len(run.Leaves)-1]
-	}
+	run = run.upTo(limit)
 	return run, spends[:len(run.Leaves)], nil
 }

@@ -23,6 +23,15 @@ func (r Run) Name() string { return leavesOf(r.Shard).name(r.First) }
 // SpendsName returns the name of the run's spends.
 func (r Run) SpendsName() string { return spendsName(r.Shard, r.First, r.Last) }
 
+// upTo leaves out the rounds after one.
+func (r Run) upTo(limit uint64) Run {
+	r.Last, r.NeedsBase = min(r.Last, limit), min(r.NeedsBase, limit)
+	for len(r.Leaves) > 0 && r.Leaves[len(r.Leaves)-1].Round > r.Last {
+		r.Leaves = r.Leaves[:len(r.Leaves)-1]
+	}
+	return r
+}
+
 // PutRun stores a run, with one signed spend for each leaf. If the chain already
 // has a run from there, the error matches fs.ErrExist.
 func (a *Archive) PutRun(ctx context.Context, r Run, spends []spendbatch.Spend) (size int, err error) {

@@ -314,6 +314,9 @@ func (s *Source) mismatch(subtree uint8) error {
 	return fmt.Errorf(what, subtree, s.want.Round.Header.Round, base)
 }
 
+// Roots returns the round's subtree roots. Those of a thin round have been computed from the leaves, and give its certified root.
+func (s *Source) Roots() *proof.Roots { return s.want.Round.Roots }
+
 // Damage returns an error for each object that was needed and could not be used,
 // whether or not something else has stood in for it.
 func (s *Source) Damage() []error { return s.damage }

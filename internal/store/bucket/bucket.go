@@ -75,6 +75,28 @@ func Clean(place string) (string, error) {
 	return place, err
 }
 
+// Within returns the place of a folder inside another place. Whoever can use that one can use this.
+func Within(place, folder string) string {
+	where, options := splitPlace(place)
+	return where + "/" + folder + options
+}
+
+// Around undoes Within. If the place is no such folder, it returns the same place.
+func Around(place, folder string) (outer string, within bool) {
+	where, options := splitPlace(place)
+	if where, within = strings.CutSuffix(where, "/"+folder); !within {
+		return place, false
+	}
+	return where + options, true
+}
+
+func splitPlace(place string) (where, options string) {
+	if i := strings.Index(place, "?"); i >= 0 && !IsFolder(place) {
+		place, options = place[:i], place[i:]
+	}
+	return strings.TrimSuffix(place, "/"), options
+}
+
 // Open returns the bucket at a place: a folder, or an s3:// URL. It does no I/O.
 func Open(place string) (Bucket, error) {
 	if IsFolder(place) {

@@ -1,14 +1,11 @@
 package lostdata
 
 import (
-	"strings"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
-	"keelstone.example/keelstone/test/known"
 )
 
 // The archive leaves an idle round's roots out, and has no round 0 to take them from.
@@ -19,7 +16,7 @@ func TestTheLastRoundOfANetworkWithNoSpendsIsShownWithItsRoots(t *testing.T) {
 	}
 	_, err := w.search.Archive.PutRounds(t.Context(), w.Rounds[0].Header, w.Rounds[1:])
 	w.must(err)
-	way, err := w.search.WayToLastArchived(t.Context(), proof.NewVerifier(w.Network), 0)
+	way, err := w.search.WayTo(t.Context(), 3, proof.NewVerifier(w.Network), 0)
 	w.must(err)
 	if len(way) != 1 || way[0].Header != w.Latest().Header {
 		t.Fatalf("it shows %d rounds, and not just the last", len(way))
@@ -28,35 +25,51 @@ func TestTheLastRoundOfANetworkWithNoSpendsIsShownWithItsRoots(t *testing.T) {
 }
 
 // A replica that archives a round long afterwards no longer has its roots, and certifiers take no round without them.
-func TestOpenALastRoundThatWasArchivedLateIsShownWithItsRoots(t *testing.T) {
-	w := newWorld(t, 1, [roster.Seats]seat{})
+func TestALastRoundThatWasArchivedLateIsShownWithItsRoots(t *testing.T) {
+	w := newWorld(t, 1, allHonest)
+	w.must(w.search.stageTail(t.Context(), 0, w.Latest()))
 	late := w.Latest()
 	late.Roots = nil
 	_, err := w.search.Archive.PutRounds(t.Context(), w.Rounds[0].Header, []chain.Round{late})
 	w.must(err)
-	way, err := w.search.WayToLastArchived(t.Context(), proof.NewVerifier(w.Network), 0)
+	way, err := w.search.WayTo(t.Context(), 1, proof.NewVerifier(w.Network), 0)
 	w.must(err)
-	if !way[0].Thin() {
-		w.must(way[0].Check()) // the genesis's roots must not stand in for them
-	}
-	known.Check(t, !way[0].Thin(), "the round has no roots")
+	w.must(way[0].Check())
 }
 
-func TestARefusalSaysWhetherTheArchiveHasTheCertificate(t *testing.T) {
-	w := newWorld(t, 3, [roster.Seats]seat{})
-	a := w.search.Archive
-	_, err := a.PutRounds(t.Context(), w.Rounds[0].Header, w.Rounds[1:3])
-	w.must(err)
-	_, err = a.PutRun(t.Context(), archive.Run{Link: archive.Link{First: 1, Last: 3, NeedsBase: 3}, Gap: true}, nil)
-	w.must(err)
-	newest, err := w.search.NewestArchived(t.Context())
-	w.must(err)
-	for known, want := range map[int]string{1: "has round 3, but", 2: "has round 3 without its certificate"} {
-		latest := w.Rounds[known]
-		err := w.search.ExplainRefusal(t.Context(), CheckForward("the archive", newest, latest, nil), newest, latest, nil)
-		if err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("certifiers at round %d are refused with %v", known, err)
+func TestNoRoundIsShownWhoseLeavesCannotBeFound(t *testing.T) {
+	w := newWorld(t, 3, allHonest)
+	w.must(w.search.Complete(t.Context(), w.Rounds[3:]))
+	want := func(round uint64, when string) {
+		t.Helper()
+		if last, err := w.search.LastToRebuild(t.Context(), proof.NewVerifier(w.Network)); last != round || err != nil {
+			t.Errorf("%s, it shows round %d: %v", when, last, err)
 		}
 	}
-	w.must(w.search.ExplainRefusal(t.Context(), nil, newest, w.Rounds[3], nil))
+	lose := func([]byte) []byte { return nil }
+	w.seats = [roster.Seats]seat{}
+	w.bucket.Tamper(objectOf("leaves/000", 3), lose)
+	want(3, "with the last round's signed spends")
+	w.bucket.Tamper(objectOf("spends/000", 3)+"-3", lose)
+	want(2, "without them")
+	w.seats = allHonest
+	want(3, "with seats that have them")
+}
+
+func TestARefusalSaysWhatTheArchiveLacksOfItsLastRound(t *testing.T) {
+	w := newWorld(t, 3, allHonest)
+	w.must(w.search.stageTail(t.Context(), 0, w.Rounds[2]))
+	check := func(newest, reached uint64, want string, wantWhole uint64) {
+		t.Helper()
+		if text, whole := w.search.EndsWithinARound(t.Context(), newest, reached); text != want || whole != wantWhole {
+			t.Errorf("certifiers at round %d are told %q, and of round %d", reached, text, whole)
+		}
+	}
+	_, err := w.search.Archive.PutRounds(t.Context(), w.Rounds[0].Header, w.Rounds[1:2])
+	w.must(err)
+	check(2, 0, "", 0)
+	check(2, 1, "the archive has round 2 without its certificate", 1)
+	_, err = w.search.Archive.PutRounds(t.Context(), w.Rounds[1].Header, w.Rounds[2:])
+	w.must(err)
+	check(3, 2, "the archive has round 3 without all its leaves", 2)
 }

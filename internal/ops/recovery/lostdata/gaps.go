@@ -3,7 +3,6 @@ package lostdata
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -24,13 +23,9 @@ func (r *Search) fillGaps(ctx context.Context, shard uint16, latest chain.Round)
 		return err
 	}
 	span, _ := latest.Cut.Of(shard)
-	bases, err := r.Archive.NewestBases(ctx, span.First, span.Last)
+	based, err := r.Archive.BasedUpTo(ctx, span.First, span.Last)
 	if err != nil {
 		return err
-	}
-	based := uint64(0)
-	if len(bases) > int(span.Last-span.First) {
-		based = slices.Min(slices.Collect(maps.Values(bases)))
 	}
 	for runs := r.Archive.RunsFrom(shard, based+1); based < end.NeedsBase; {
 		run, unread := runs.Next(ctx)
