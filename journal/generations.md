@@ -10,7 +10,7 @@
 | Grants | It is signed, and once in the mandate, so followers check it too. Crash vectors rested on the candidate alone |
 | Notes, suspensions | It is in the answer. The asker keeps each seat's newest, and needs no entry: at most one generation can have five |
 | Commit votes, attestations | Facts |
-| Confirmations | Facts, from a member. A newcomer has every lock that a quorum counted its former self for, so it confirms at once |
+| Confirmations | At first facts, from a member, which [was wrong](bugs/second-copy-of-a-certifier-confirms-a-stale-unspent.md). A newcomer has every lock that a quorum counted its former self for, so it confirms at once |
 | Tenure | Only a member grants. Its entry is later than any that its former self installed, so it has every move. The five rules about candidates' rosters went |
 | *Heard*, honouring a restart | Each joining begins the silence afresh |
 | The record | A plain write to a quorum, against a third fault that nothing shows |

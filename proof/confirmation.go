@@ -11,6 +11,7 @@ import (
 // Five seats lock a round before it is certified. Any five seats share three with those, of which one
 // is honest. That one names the round, or a later one, in every statement that it signs afterwards.
 // So five statements that name no round after R show that none had been certified when the first was signed.
+// That needs one process in each seat, which RootInGeneration sees to.
 
 // ConfirmDomain starts the message that a certifier signs in a confirmation.
 const ConfirmDomain = "keelstone/confirm1"

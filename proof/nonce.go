@@ -3,6 +3,7 @@ package proof
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 )
 
@@ -89,14 +90,14 @@ func NewNonceTree(nonces []Nonce) *NonceTree {
 	return t
 }
 
-// Root returns what the certifiers sign.
+// Root returns what the gateway sends the certifiers.
 func (t *NonceTree) Root() Hash { return t.levels[len(t.levels)-1][0] }
 
 // Path returns the path of the nonce that was given at index i:
 //
 //	count(1) siblings(32 x count)
 func (t *NonceTree) Path(i int) []byte {
-	path := make([]byte, 1, 1+(len(t.levels)-1)*HashSize)
+	path := make([]byte, 1, 1+len(t.levels)*HashSize) // with room for a generation
 	for _, level := range t.levels {
 		if sibling := i ^ 1; sibling < len(level) {
 			path = append(path, level[sibling][:]...)
@@ -104,5 +105,30 @@ func (t *NonceTree) Path(i int) []byte {
 		}
 		i /= 2
 	}
+	return path
+}
+
+// A certifier that is started again elsewhere begins a generation, and its earlier process may run on with an old lock.
+// So five statements must be of one generation. To see to that, a certifier joins its generation to the gateway's root as
+// one more sibling, and signs the result. A client knows nothing of this: it requires one root, and follows a path to it.
+
+// generationLeaf is no hash, so no path leads to it, and it cannot be passed off as a gateway's root.
+func generationLeaf(generation uint64) (leaf Hash) {
+	copy(leaf[:], "keelstone/generation1")
+	binary.BigEndian.PutUint64(leaf[HashSize-8:], generation)
+	return leaf
+}
+
+// RootInGeneration returns what the certifiers of a generation sign, when a gateway asks about a NonceTree with this root.
+func RootInGeneration(root Hash, generation uint64) Hash {
+	leaf := generationLeaf(generation)
+	return nonceNode(&root, &leaf)
+}
+
+// PathInGeneration extends Path to the tree's RootInGeneration.
+func (t *NonceTree) PathInGeneration(i int, generation uint64) []byte {
+	leaf := generationLeaf(generation)
+	path := append(t.Path(i), leaf[:]...)
+	path[0]++
 	return path
 }

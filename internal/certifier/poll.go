@@ -21,6 +21,9 @@ const (
 // answerPoll names the lock as well as the newest round. Five seats lock a round before it is
 // certified, so an honest one of any five has, whether or not the announcement reached it.
 //
+// The answer names its generation, as this process may have been replaced without knowing. Its successor locks
+// nothing until five peers have left this generation, and then too few are left in it to confirm anything.
+//
 // Unlike a vote, the signature waits for no sync. It promises nothing, and a lock that is lost
 // before it is synced was never voted for.
 func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
@@ -30,7 +33,7 @@ func (c *Certifier) answerPoll(from roster.Node, m *wire.Poll) {
 		return
 	}
 	signed := *answer
-	signed.Epoch, signed.Pace = c.voter.Epoch.Number, c.pollPace()
+	signed.Epoch, signed.Generation, signed.Pace = c.voter.Epoch.Number, c.env.Entry().Generation(), c.pollPace()
 	for _, shard := range m.Shards[:min(len(m.Shards), roster.MaxShards)] {
 		signed.Extents = append(signed.Extents, c.registry.Extent(shard))
 	}

@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/tenure"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,7 +19,7 @@ func (r *rig) poller(name string) func(times int) []uint64 {
 	root := proof.Hash{1}
 	var signed []uint64
 	r.AddStub(name, func(_ roster.Node, m any) {
-		if a, ok := m.(*wire.PollAnswer); ok && r.Network.Committee[0].Verify(proof.ConfirmMessage(r.Network.ID, 0, root, a.Highest()), a.Signature) {
+		if a, ok := m.(*wire.PollAnswer); ok && r.Network.Committee[0].Verify(proof.ConfirmMessage(r.Network.ID, 0, proof.RootInGeneration(root, a.Generation), a.Highest()), a.Signature) {
 			signed = append(signed, a.Highest())
 		}
 	})
@@ -40,6 +44,44 @@ func TestACertifierSignsItsLockAndNothingUntilItHasCaughtUp(t *testing.T) {
 	r.subject().catchUp.done = false
 	if got := poll(1); got != nil {
 		t.Fatalf("while it catches up, it signs %v", got)
+	}
+}
+
+// A gateway that lies may ask each seat about any root, and needs five signatures of one message.
+func TestNoGatewayCanJoinAReplacedProcessesConfirmationToItsPeers(t *testing.T) {
+	r := newRig(t, Config{})
+	first := r.Node(subject)
+	first.View = r.View()
+	r.Hook = func(p *simloop.Packet) {
+		dropChain(p)
+		p.Drop = p.Drop && p.To == first
+	}
+	second := &shardtest.SeatData{Doubtful: true}
+	r.Add(subject, func(env loop.Env) (loop.Handler, error) { return Start(env, Config{Standing: second}) })
+	if !r.RunUntil(5*time.Second, second.Intact) {
+		t.Fatal("the second process does not join")
+	}
+	signedBy := map[*simloop.Node][]string{}
+	r.Hook = func(p *simloop.Packet) {
+		if a, ok := p.Message.(*wire.PollAnswer); ok && a.Signature != (proof.Signature{}) {
+			signedBy[p.From] = append(signedBy[p.From], string(a.Statement(r.Network.ID)))
+		}
+		dropChain(p)
+	}
+	gateway, root := r.AddStub(roster.GatewayName(0), nil), proof.Hash{1}
+	for _, asked := range []proof.Hash{root, proof.RootInGeneration(root, 0), proof.RootInGeneration(root, r.View().Entry().Generation())} {
+		loop.Broadcast(gateway.Env, r.Roster.Certifiers(), &wire.Poll{Root: asked})
+	}
+	r.Run(beat)
+	earlier, peers := signedBy[first], signedBy[r.Node("certifier-1")]
+	if len(earlier) != 3 || len(peers) != 3 {
+		t.Fatalf("the script is wrong: the first process signs %d statements, and its peer %d", len(earlier), len(peers))
+	}
+	if slices.ContainsFunc(earlier, func(statement string) bool { return slices.Contains(peers, statement) }) {
+		t.Fatal("the first process signs what its peers do")
+	}
+	if r.Run(tenure.Lease); first.Handler.(*Certifier).tenure.Held() {
+		t.Fatal("the first process keeps its lease")
 	}
 }
 

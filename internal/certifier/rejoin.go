@@ -16,7 +16,7 @@ import (
 // A certifier that has lost its data has forgotten its promises, and its old votes may still complete a quorum. So:
 //
 //  1. It signs nothing until an entry of the chain admits a number that it has just drawn. That begins a generation.
-//  2. Each promise names its generation, five count only within one, and a seat signs only in the one that it has installed.
+//  2. Each promise and confirmation names its generation, five count only within one, and a seat signs only in the one that it has installed.
 //  3. Five other intact seats, which have installed its admission, brief it with their promises, locks, claims, marks and suspensions.
 //  4. A briefing counts only if it takes all of that.
 //

@@ -63,7 +63,7 @@ func (r *rig) signs() (kinds []string) {
 			earlier(p)
 		}
 	}
-	r.send("certifier-1", &tenure.Request{Instances: r.Roster.Instances()})
+	r.send("certifier-1", &tenure.Request{Instances: r.Roster.Instances(), Generation: r.View().Entry().Generation()})
 	r.Hook = earlier
 	for kind, does := range map[string]bool{
 		"status": take[ballot.Promised](r) != nil, "grant": take[fence.Granted](r) != nil, "lease": leased,

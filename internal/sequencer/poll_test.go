@@ -16,7 +16,7 @@ func (n *net) ruleOut(round uint64) (certifiers int) {
 	name := n.Roster.Gateways()[0].Name
 	gateway := n.AddStub(name, func(from roster.Node, m any) {
 		if answer, ok := m.(*wire.PollAnswer); ok && answer.Highest() < round {
-			message := proof.ConfirmMessage(n.Network.ID, 0, proof.Hash{1}, answer.Highest())
+			message := proof.ConfirmMessage(n.Network.ID, 0, proof.RootInGeneration(proof.Hash{1}, answer.Generation), answer.Highest())
 			if n.Network.Committee[from.Index].Verify(message, answer.Signature) {
 				certifiers++
 			}

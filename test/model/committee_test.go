@@ -24,6 +24,7 @@ const (
 	paced            rule = "C8: a seat's admissions are paced"
 	freshNumber      rule = "G1: a seat on restored data draws a new number"
 	oneGeneration    rule = "G2: five count only within one generation"
+	readsInOne       rule = "G2: so do the answers that rule a decision out"
 	leavesOlder      rule = "G3: a seat signs nothing in an older generation"
 	stopsIfReplaced  rule = "G3: a replaced process stops"
 	fivePeers        rule = "G4: five peers brief a newcomer"

@@ -7,6 +7,7 @@
 //
 //   - rounds: one round has one root, whatever the sequencer does.
 //   - marks: a term has one leader, which holds every accepted entry, whichever replicas were restored.
+//   - readings: no answers rule out a round, mark or suspension that five seats had, though a replaced process runs on.
 //   - branches: a leader that lies cannot undo an entry that its own term has marked.
 //   - chain: a height has one entry, a removed key is shut out, and a rejoin can finish.
 //   - pace and turns: two liars stop neither the rounds nor the chain.

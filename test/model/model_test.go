@@ -10,16 +10,17 @@ var deep = flag.Bool("deep", false, "also search the bounds that take minutes an
 
 // What a search can find.
 const (
-	twoRoots   = "a round has two roots"
-	twoLeaders = "a term has two leaders"
-	lostEntry  = "a leader lacks an accepted entry"
-	twoEntries = "a height has two entries"
-	twoRosters = "a version has two rosters"
-	removedKey = "a removed key can get five new answers"
-	evicted    = "a dead process takes the seat of a running one"
-	stuck      = "the sound seats cannot go on"
-	noRound    = "the liars stop the rounds"
-	noChange   = "the liars stop the chain"
+	twoRoots    = "a round has two roots"
+	staleAnswer = "answers rule out what five seats had decided"
+	twoLeaders  = "a term has two leaders"
+	lostEntry   = "a leader lacks an accepted entry"
+	twoEntries  = "a height has two entries"
+	twoRosters  = "a version has two rosters"
+	removedKey  = "a removed key can get five new answers"
+	evicted     = "a dead process takes the seat of a running one"
+	stuck       = "the sound seats cannot go on"
+	noRound     = "the liars stop the rounds"
+	noChange    = "the liars stop the chain"
 )
 
 // Who is wiped, and which generation admits it.
@@ -79,6 +80,11 @@ func TestTheRulesAreSafe(t *testing.T) {
 		{name: "rounds, one wiped", search: of(newRounds(sound(one), every(2, 2)...))},
 		{name: "marks, one wiped", search: of(newMarks(sound(one), 2, 2, 1))},
 		{name: "marks, two wiped together", search: of(newMarks(sound(together), 2, 1, 1))},
+		{name: "lookups, one wiped", search: of(newLookups(sound(one)))},
+		{name: "lookups, two wiped together", search: of(newLookups(sound(together)))},
+		{name: "lookups, two wiped in turn", search: of(newLookups(sound(inTurn)))},
+		{name: "lookups, one wiped twice", search: of(newLookups(sound(twice)))},
+		{name: "a leader's lease, one wiped", search: of(newLeadersLease(sound(one)))},
 		{name: "chain, racing changes", search: of(newChain(sound(nobody), 1, 2, removes, races))},
 		{name: "chain, racing changes at two heights", search: of(newChain(sound(nobody), 2, 1, removes, races))},
 		{name: "chain, one wiped", search: of(newChain(sound(one), 2, 1, removes, first, removesAndFirst))},
@@ -93,7 +99,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	var trials []trial
 	without := func(name string, r rule, newcomers []newcomer, finds string, search func(world) result) {
 		w := wiped(newcomers, r)
-		w.lingers = r == stopsIfReplaced || name == "a replaced seat"
+		w.lingers = r == stopsIfReplaced || r == readsInOne || name == "a replaced seat"
 		trials = append(trials, trial{name + " without " + string(r), func() result { return search(w) }, finds})
 	}
 	inRounds := func(r rule, newcomers []newcomer, ballots ...ballot) {
@@ -119,6 +125,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	inMarks(mergesPromise, one, lostEntry)
 	inRounds(closesTies, one, ballot{1, 0}, ballot{1, 1}, ballot{2, 1})
 	inMarks(closesTies, one, twoLeaders)
+	for _, r := range []rule{readsInOne, leavesOlder, stopsIfReplaced, fivePeers, installedPeers, mergesLock} {
+		without("lookups", r, one, staleAnswer, func(w world) result { return search(newLookups(w)) })
+	}
+	without("a leader's lease", readsInOne, one, staleAnswer, func(w world) result { return search(newLeadersLease(w)) })
 
 	for _, r := range []rule{keepsPromise, preparesOnce, heedsLocks} {
 		inChain(r, nobody, twoEntries, 1, 2, removes, races)

@@ -151,9 +151,10 @@ func (l *life) assent(message any) any {
 			Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards()),
 		}
 	case *tenure.Request:
-		return &tenure.Grant{Nonce: m.Nonce, Sent: m.Sent, Admits: true}
+		return &tenure.Grant{Nonce: m.Nonce, Sent: m.Sent, Admits: true, Generation: math.MaxUint64}
 	case *wire.Poll: // that no round has been certified in the gateway's epoch, and no spend accepted
 		answer := &wire.PollAnswer{Poll: *m, Epoch: r.gateway.host.view.Judge.Epoch(), Extents: make([]wire.Extent, len(m.Shards))}
+		answer.Generation = l.m.Env.Entry().Generation()
 		if !m.Root.IsZero() {
 			answer.Sign(r.Network.ID, l.m.Key)
 		}

@@ -1,9 +1,9 @@
 // Package tenure sees to it that at most one instance of a certifier signs at a time.
 //
 // A certifier that moves to another machine keeps its key. Its old machine may only have been cut
-// off, and may run on with intact data and an old roster. Nobody can tell the two instances'
-// signatures apart, so together they would be a third liar. Generations keep their votes apart, but a
-// client sees no generation in a confirmation. So five rules stop the old instance first:
+// off, and may run on with intact data and an old roster. Generations keep the two instances'
+// votes and confirmations apart. But the old one may run an earlier release, whose confirmations
+// name no generation. So five rules stop the old instance first:
 //
 //  1. A certifier signs only under a lease: four other sitting seats have each granted
 //     a request that it sent within the last [Lease], directly or through a replica (relay.go).
@@ -16,6 +16,9 @@
 // the four that it needs. So it has stopped before the new one starts, and the pair is one
 // certifier that has lost its disk. Rule 2 looks at the whole roster, and not only at the
 // asker's seat, or else old instances of several seats could make up each other's number.
+//
+// A process that was replaced with no move is not waited for. But once a seat knows of its successor, it
+// neither grants to that process nor takes its grants. So it stops within a [Lease], even if it cannot store the news.
 //
 // This needs clocks that run at nearly one rate, though they need not agree. The journal's
 // entry is moving-a-certifier.md.
@@ -51,16 +54,18 @@ const (
 
 // Request asks a peer to renew the sender's lease.
 type Request struct {
-	Nonce     uint64 // differs at each start
-	Sent      loop.Moment
-	Instances [roster.Seats]uint64 // by seat, in the sender's roster
+	Nonce      uint64 // differs at each start
+	Sent       loop.Moment
+	Instances  [roster.Seats]uint64 // by seat, in the sender's roster
+	Generation uint64               // of the sender's entry
 }
 
 // Grant repeats a Request's nonce and time. A liar gains nothing by changing them, as it can grant for ever anyway.
 type Grant struct {
-	Nonce  uint64
-	Sent   loop.Moment
-	Admits bool
+	Nonce      uint64
+	Sent       loop.Moment
+	Admits     bool
+	Generation uint64 // of the grantor's entry
 }
 
 // Config is what a certifier's folder says of moves. The zero Config is that of a certifier that has never moved, and approves no move.
@@ -176,7 +181,7 @@ func (t *Tenure) now() loop.Moment { return loop.MomentOf(t.env) }
 
 func (t *Tenure) ask() {
 	t.askedAt = t.env.Elapsed()
-	m := &Request{Nonce: t.nonce, Sent: t.now(), Instances: t.env.Roster().Instances()}
+	m := &Request{Nonce: t.nonce, Sent: t.now(), Instances: t.env.Roster().Instances(), Generation: t.env.Entry().Generation()}
 	loop.Broadcast(t.env, roster.Except(t.env.Roster().Certifiers(), t.env.Name), m)
 	t.askByRelay(m)
 }
@@ -190,7 +195,7 @@ func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
 		}
 	}
 	// An approval binds for its seat, even before the roster has the move.
-	if t.cfg.Member != nil && !t.cfg.Member() || lacksAMove(m.Instances, mine) || theirs < approved {
+	if t.cfg.Member != nil && !t.cfg.Member() || lacksAMove(m.Instances, mine) || theirs < approved || t.replaced(from, m.Generation) {
 		return nil
 	}
 	now := t.env.Elapsed()
@@ -199,11 +204,16 @@ func (t *Tenure) grant(from roster.Node, m *Request) *Grant {
 	}
 	last := t.granted[from.Index]
 	isApproved := theirs == approved && last.instance == approved
-	return &Grant{m.Nonce, m.Sent, t.admitted && isApproved && now-last.earlierAt >= Lapse}
+	return &Grant{m.Nonce, m.Sent, t.admitted && isApproved && now-last.earlierAt >= Lapse, t.env.Entry().Generation()}
+}
+
+// replaced reports whether a peer speaks from before its seat last changed hands.
+func (t *Tenure) replaced(peer roster.Node, generation uint64) bool {
+	return generation < t.env.Entry().Seats[peer.Index].Since
 }
 
 func (t *Tenure) onGrant(from roster.Node, m *Grant) {
-	if m.Nonce != t.nonce {
+	if m.Nonce != t.nonce || t.replaced(from, m.Generation) {
 		return
 	}
 	if held := &t.grants[from.Index]; held.from != proof.PublicKey(from.Key) || m.Sent.Elapsed >= held.Sent.Elapsed {

@@ -50,7 +50,7 @@ func (r *rig) addLiars() {
 		var liar *simloop.Node
 		liar = r.AddStub(roster.CertifierName(seat), func(from roster.Node, m any) {
 			if m, asks := m.(*Request); asks {
-				liar.Env.Send(from.Name, &Grant{m.Nonce, m.Sent, true})
+				liar.Env.Send(from.Name, &Grant{m.Nonce, m.Sent, true, ^uint64(0)})
 			}
 		})
 		liar.Roster = r.Roster

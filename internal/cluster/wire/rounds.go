@@ -85,9 +85,10 @@ type PollAnswer struct {
 	Round uint64
 	// Unsure is a certifier's lock: the newest round that may have been certified without its hearing of it.
 	Unsure uint64 `cbor:",omitempty"`
-	// Signature, if set, is a certifier's over the proof.ConfirmMessage of Epoch, Root and Highest.
-	Epoch     uint32          `cbor:",omitempty"`
-	Signature proof.Signature `cbor:",omitzero"`
+	// Signature, if set, is a certifier's over the proof.ConfirmMessage of Epoch, Highest, and Root in this Generation.
+	Epoch      uint32          `cbor:",omitempty"`
+	Generation uint64          `cbor:",omitempty"`
+	Signature  proof.Signature `cbor:",omitzero"`
 	// Extents comes with a signature, which does not cover it. It has one for each of the poll's Shards.
 	Extents []Extent `cbor:",omitempty"`
 	// Pace comes with a signature that an agent has made. It is how far apart the seat wants the polls that it must sign.
@@ -106,7 +107,7 @@ func (a *PollAnswer) Sign(network proof.Hash, key ed25519.PrivateKey) {
 
 // Statement is what Signature covers.
 func (a *PollAnswer) Statement(network proof.Hash) []byte {
-	return proof.ConfirmMessage(network, a.Epoch, a.Root, a.Highest())
+	return proof.ConfirmMessage(network, a.Epoch, proof.RootInGeneration(a.Root, a.Generation), a.Highest())
 }
 
 // AnyRound is the PollAnswer.Unsure of a certifier that can rule out no round.

@@ -124,3 +124,20 @@ func TestAMandateVerifiesOnlyInTheGenerationOfItsGrants(t *testing.T) {
 		t.Fatal("grants of one generation pass for another's")
 	}
 }
+
+// Beside one liar, seat 0's earlier process would make a fourth, while its successor agrees to a restart with the other three and the liar.
+func TestALeaderIsIrreplaceableOnlyOnAnswersOfOneGeneration(t *testing.T) {
+	c := newCommittee(t, 1)
+	claim, seats := c.claim(1, 0, 1), c.Roster.Certifiers()
+	marker := newMarker(c.Node(claim.Owner()).Env, claim, 1)
+	for seat, generation := range []uint64{0, 2, 2, 2} {
+		marker.AddHeard(seats[seat], &Heard{Term: 1, Generation: generation})
+	}
+	if marker.Irreplaceable(1) {
+		t.Fatal("it counts the earlier process")
+	}
+	marker.AddHeard(seats[0], &Heard{Term: 1, Generation: 2})
+	if !marker.Irreplaceable(1) || marker.Irreplaceable(2) {
+		t.Fatal("four answers must allow for one liar, and not for two")
+	}
+}

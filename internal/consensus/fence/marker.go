@@ -50,6 +50,7 @@ type Marker struct {
 
 	vouched [roster.Seats]time.Duration // until when each seat's last answer counts: WitnessWindow after its mark was sent
 	heard   [roster.Seats]time.Duration // until when each seat will agree to no restart
+	heardIn Generations                 // of the same
 }
 
 // NewMarker returns the marker of the leader that was granted claim, and whose term opens with this entry.
@@ -185,7 +186,7 @@ func (m *Marker) Add(from roster.Node, n *Noted) {
 		return
 	}
 	m.vouched[from.Index] = max(m.vouched[from.Index], n.Sent+WitnessWindow)
-	m.AddHeard(from, &Heard{Term: n.Term, Sent: n.Sent})
+	m.AddHeard(from, &Heard{Term: n.Term, Sent: n.Sent, Generation: n.Generation})
 	// If five differ in their generation, new ones will do, so it asks for those at once. A liar can cause that only once for each mark.
 	if m.tally.take(from.Index, n) && m.Marked() < m.tally.reached() && m.repeated < m.mark.Index {
 		m.repeated = m.mark.Index

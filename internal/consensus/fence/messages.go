@@ -47,9 +47,10 @@ type Noted struct {
 // Heard answers a Note that a certifier may not note yet, or that does not follow its last. It says only that the
 // certifier will agree to no restart of the shard for the Silence.
 type Heard struct {
-	_    struct{} `cbor:",toarray"`
-	Term uint64
-	Sent time.Duration
+	_          struct{} `cbor:",toarray"`
+	Term       uint64
+	Sent       time.Duration
+	Generation uint64
 }
 
 // Refused answers an Ask or a Note with the claim that beat it.

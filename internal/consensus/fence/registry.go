@@ -224,7 +224,7 @@ func (r *Registry) note(n *Note, verified bool) any {
 		return nil
 	}
 	if !overtaken && !r.follows(n) {
-		return &Heard{Term: n.Claim.Term, Sent: n.Sent}
+		return r.heard(n)
 	}
 	r.noteDues(n)
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.

@@ -37,16 +37,23 @@ func Silence(roundLength time.Duration) time.Duration { return max(20*roundLengt
 
 // Irreplaceable reports whether the shard cannot have been restarted without this leader's knowing, if at most that many
 // certifiers lie. A restart takes five who have heard no mark for the Silence. So three honest ones must have heard a later mark.
+//
+// They must be of one generation, as a replaced process cannot speak for its successor. One of the others then
+// answered before it briefed that successor, which counts the Silence from later still.
 func (m *Marker) Irreplaceable(liars int) bool {
-	heard := m.heard
-	slices.Sort(heard[:])
-	return m.env.Elapsed() < heard[proof.Quorum-1-liars]
+	now := m.env.Elapsed()
+	return slices.ContainsFunc(m.heardIn[:], func(generation uint64) bool {
+		return len(m.heardIn.seatsIn(generation, func(seat int) bool { return now < m.heard[seat] })) > missers+liars
+	})
 }
 
 // AddHeard counts a certifier's answer towards Irreplaceable, and nothing else.
 func (m *Marker) AddHeard(from roster.Node, h *Heard) {
-	if h.Term == m.claim.Term && h.Sent <= m.sent {
-		m.heard[from.Index] = max(m.heard[from.Index], h.Sent+Silence(m.env.Network.RoundLength))
+	if h.Term != m.claim.Term || h.Sent > m.sent {
+		return
+	}
+	if until := h.Sent + Silence(m.env.Network.RoundLength); until >= m.heard[from.Index] {
+		m.heard[from.Index], m.heardIn[from.Index] = until, h.Generation
 	}
 }
 
@@ -61,7 +68,11 @@ func (r *Registry) Hear(from roster.Node, n *Note) {
 	if r.state == active { // one that is starting counts the Silence from when it becomes active
 		r.heardAt[c.Shard] = r.env.Elapsed()
 	}
-	r.env.Send(from.Name, &Heard{Term: c.Term, Sent: n.Sent})
+	r.env.Send(from.Name, r.heard(n))
+}
+
+func (r *Registry) heard(n *Note) *Heard {
+	return &Heard{Term: n.Claim.Term, Sent: n.Sent, Generation: r.env.Entry().Generation()}
 }
 
 // Marking reports whether a leader of the shard has just been heard.

@@ -3,7 +3,7 @@
 //
 // The lookups that wait for a confirmation share a poll of the seats, whichever dispatcher has them.
 // A poll gathers nonces until it is sent, and takes none after that, so every answer to it is later than
-// its lookups. It is confirmed by the first five seats that name no round after the gateway's newest.
+// its lookups. It is confirmed by the first five seats of one generation that name no round after the gateway's newest.
 //
 // So a liar gains nothing by naming too high a round: its statement waits for that round, while five
 // honest ones complete the poll. If honest seats name a round that is under way, the poll waits for it too.
@@ -46,6 +46,8 @@ type Confirmation struct {
 	Encoded []byte
 	Epoch   uint32
 	Round   uint64 // the highest that its seats name
+
+	generation uint64
 }
 
 // Polls holds a gateway's recent polls. It is safe for concurrent use.
@@ -82,6 +84,7 @@ type Poll struct {
 	tree      *proof.NonceTree          // nil until then
 	asked     [proof.CommitteeSize]bool // the seats that were up then
 	extents   [proof.CommitteeSize][]wire.Extent
+	extentsIn [proof.CommitteeSize]uint64 // the generation of each seat's
 	// disputed is set once a lookup has found that the extents so far will not do.
 	disputed bool
 	// answered has the seats that have had their one signature checked.
@@ -94,13 +97,14 @@ type Poll struct {
 // Confirmation returns that of a poll which has been confirmed, and so no longer changes.
 func (p *Poll) Confirmation() *Confirmation { return p.confirmed }
 
-// Path leads from a leaf of such a poll to its root.
-func (p *Poll) Path(leaf int) []byte { return p.tree.Path(leaf) }
+// Path leads from a leaf of such a poll to its confirmation's root.
+func (p *Poll) Path(leaf int) []byte { return p.tree.PathInGeneration(leaf, p.confirmed.generation) }
 
 type statement struct {
 	proof.Statement
-	epoch uint32
-	pace  time.Duration
+	epoch      uint32
+	generation uint64
+	pace       time.Duration
 }
 
 // Enrol puts a nonce in the next poll to be sent, and returns its leaf there. A lookup
@@ -177,7 +181,7 @@ func (c *Polls) takeStatement(from roster.Node, m *wire.PollAnswer) {
 		return
 	}
 	p := c.awaiting(m.Poll, from.Index)
-	if p == nil || !sigcheck.One(c.view.Judge.Committee()[from.Index], proof.ConfirmMessage(c.network, m.Epoch, m.Root, m.Highest()), m.Signature) {
+	if p == nil || !sigcheck.One(c.view.Judge.Committee()[from.Index], m.Statement(c.network), m.Signature) {
 		return
 	}
 	if m.Epoch != c.view.Judge.Epoch() { // a handover came meanwhile, so that key may be of the next committee
@@ -186,7 +190,7 @@ func (c *Polls) takeStatement(from roster.Node, m *wire.PollAnswer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	vote := proof.Vote{Signer: uint8(from.Index), Signature: m.Signature}
-	p.statements = append(p.statements, statement{proof.Statement{Vote: vote, Round: m.Highest()}, m.Epoch, m.Pace})
+	p.statements = append(p.statements, statement{proof.Statement{Vote: vote, Round: m.Highest()}, m.Epoch, m.Generation, m.Pace})
 	p.paced = p.paced || m.Pace > 0
 }
 
@@ -224,18 +228,18 @@ func (c *Polls) mayRelease(asked wire.Poll) bool {
 func (c *Polls) Outcome(p *Poll, newest *proof.Header, now Instant) (confirmed *Confirmation, lapsed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.confirmed == nil && len(p.statements) >= proof.Quorum {
-		p.confirmed = p.confirm(newest)
+	for i := 0; p.confirmed == nil && len(p.statements)-i >= proof.Quorum; i++ {
+		p.confirmed = p.confirm(newest, p.statements[i].generation)
 	}
 	return p.confirmed, p.tree != nil && now-p.Asked > Wait
 }
 
-// confirm takes the five statements with the lowest rounds, which the most proofs satisfy.
-func (p *Poll) confirm(newest *proof.Header) *Confirmation {
-	c := proof.Confirmation{Epoch: newest.NextEpoch(), Root: p.Root}
+// confirm takes the five statements of a generation with the lowest rounds, which the most proofs satisfy.
+func (p *Poll) confirm(newest *proof.Header, generation uint64) *Confirmation {
+	c := proof.Confirmation{Epoch: newest.NextEpoch()}
 	usable := make([]proof.Statement, 0, proof.CommitteeSize)
 	for _, s := range p.statements {
-		if s.epoch == c.Epoch && s.Round <= newest.Round {
+		if s.epoch == c.Epoch && s.generation == generation && s.Round <= newest.Round {
 			usable = append(usable, s.Statement)
 		}
 	}
@@ -243,7 +247,8 @@ func (p *Poll) confirm(newest *proof.Header) *Confirmation {
 		return nil
 	}
 	slices.SortStableFunc(usable, func(a, b proof.Statement) int { return cmp.Compare(a.Round, b.Round) })
+	c.Root = proof.RootInGeneration(p.Root, generation)
 	copy(c.Statements[:], usable)
 	slices.SortFunc(c.Statements[:], func(a, b proof.Statement) int { return cmp.Compare(a.Signer, b.Signer) })
-	return &Confirmation{Root: c.Root, Encoded: c.Append(nil), Epoch: c.Epoch, Round: c.Round()}
+	return &Confirmation{Root: c.Root, Encoded: c.Append(nil), Epoch: c.Epoch, Round: c.Round(), generation: generation}
 }
