@@ -91,7 +91,7 @@ func (w *Wallet) mayBeSigned(ctx context.Context, b *bill) bool {
 
 // pay signs a payment of reserved vouchers, and stores it.
 func (w *Wallet) pay(ctx context.Context, p *payment) (*payment, error) {
-	if err := w.signPayment(p); err != nil {
+	if _, err := until(ctx, func() (any, error) { return nil, w.signPayment(p) }); err != nil {
 		return nil, err
 	}
 	return p, w.enter(ctx, p)

@@ -110,7 +110,7 @@ func (s *Sale) Collect(ctx context.Context, payment []byte) error {
 	if why := s.take(p); why != nil {
 		return s.decline(ctx, p, why)
 	}
-	own, err := w.signLegs(p.deal, p.offered)
+	own, err := until(ctx, func() ([]proof.SignedSpend, error) { return w.signLegs(p.deal, p.offered) })
 	if err == nil {
 		err = w.enter(ctx, p)
 	}

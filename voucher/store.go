@@ -16,7 +16,7 @@ import (
 )
 
 // Store keeps wallets' encrypted records. It can lose or withhold vouchers, but can neither read nor spend them.
-// Its methods may be called at the same time. In a database it is one table, with the key (account, name).
+// Its methods may be called at the same time, and must return once their context ends. In a database it is one table, with the key (account, name).
 //
 // Accounts and names are up to 80 lower-case letters and digits. Whoever knows an account can delete its
 // records, so keep it out of logs.
@@ -42,7 +42,12 @@ func (f Folder) path(account, name string) string {
 }
 
 // Put implements Store.
-func (f Folder) Put(_ context.Context, account, name string, data []byte) error {
+func (f Folder) Put(ctx context.Context, account, name string, data []byte) error {
+	_, err := until(ctx, func() (any, error) { return nil, f.write(account, name, data) })
+	return err
+}
+
+func (f Folder) write(account, name string, data []byte) error {
 	if err := os.MkdirAll(f.path(account, ""), 0o700); err != nil {
 		return err
 	}
@@ -54,8 +59,8 @@ func (f Folder) Put(_ context.Context, account, name string, data []byte) error 
 }
 
 // Get implements Store.
-func (f Folder) Get(_ context.Context, account, name string) ([]byte, error) {
-	data, err := os.ReadFile(f.path(account, name))
+func (f Folder) Get(ctx context.Context, account, name string) ([]byte, error) {
+	data, err := until(ctx, func() ([]byte, error) { return os.ReadFile(f.path(account, name)) })
 	if errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -63,8 +68,8 @@ func (f Folder) Get(_ context.Context, account, name string) ([]byte, error) {
 }
 
 // List implements Store.
-func (f Folder) List(_ context.Context, account string) (names []string, err error) {
-	entries, err := os.ReadDir(f.path(account, ""))
+func (f Folder) List(ctx context.Context, account string) (names []string, err error) {
+	entries, err := until(ctx, func() ([]os.DirEntry, error) { return os.ReadDir(f.path(account, "")) })
 	for _, entry := range entries {
 		if isName(entry.Name()) { // and not a write that was cut short
 			names = append(names, entry.Name())
@@ -74,8 +79,9 @@ func (f Folder) List(_ context.Context, account string) (names []string, err err
 }
 
 // Delete implements Store.
-func (f Folder) Delete(_ context.Context, account, name string) error {
-	return unlessMissing(os.Remove(f.path(account, name)))
+func (f Folder) Delete(ctx context.Context, account, name string) error {
+	_, err := until(ctx, func() (any, error) { return nil, os.Remove(f.path(account, name)) })
+	return unlessMissing(err)
 }
 
 func unlessMissing(err error) error {
@@ -83,4 +89,25 @@ func unlessMissing(err error) error {
 		return nil
 	}
 	return err
+}
+
+// until waits for work that cannot be interrupted, such as a hung disk's or a chip's, but
+// not past the context's end. The work may then still be done later, as after any failure.
+func until[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = work()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 }

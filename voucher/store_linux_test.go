@@ -1,12 +1,14 @@
 package voucher
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,4 +52,22 @@ func TestAFolderNeedsNoRightToListItsParent(t *testing.T) {
 		stored <- errors.Join(err, store.Put(t.Context(), "account", "record", []byte("data")))
 	}()
 	want(t, <-stored, nil)
+}
+
+// A pipe with no writer stands for a record on a hung disk.
+func TestAHungFolderHoldsNoCallPastItsDeadline(t *testing.T) {
+	store := Folder(t.TempDir())
+	config := offline(t, store)
+	w := must(Open(t.Context(), config))
+	must(w.Issue(t.Context(), Terms{Issuer: w.Issuer()}.Of(1), 1))
+	pipe := store.path(w.records.account, heldRecord+"0")
+	want(t, unix.Mkfifo(pipe, 0o600), nil)
+	release := func() { _ = must(os.OpenFile(pipe, os.O_RDWR, 0)).Close() }
+	late := time.AfterFunc(20*time.Second, release)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if want(t, second(Open(ctx, config)), context.DeadlineExceeded); !late.Stop() {
+		t.Error("Open has waited for the disk")
+	}
+	release()
 }

@@ -78,6 +78,13 @@ export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise
   });
 }
 
+/** As `unlessAborted`, for a caller's signal, which may be missing or have many followers. */
+export function until<T>(signal: AbortSignal | undefined, work: Promise<T>): Promise<T> {
+  if (!signal) return work;
+  const stop = new Stop(signal);
+  return unlessAborted(work, stop.signal).finally(() => stop.release());
+}
+
 /** Waits, but no longer than until `signal` aborts. */
 export function pause(ms: number, signal?: AbortSignal): Promise<void> {
   return within(ms, signal, (timer) => unlessAborted(new Promise<void>(() => {}), timer)).catch(() => {});

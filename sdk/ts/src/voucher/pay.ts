@@ -1,5 +1,6 @@
 import type { CallOptions } from "../client/options.js";
 import { throwIfAborted } from "../stop.js";
+import { until } from "../time.js";
 import { type Checkpoint, encodeCheckpoint } from "../verify/checkpoint.js";
 import type { OwnerKey } from "../verify/keys.js";
 import { stateId } from "../verify/spend.js";
@@ -47,7 +48,7 @@ export class Payer {
       return (await this.#earlier(bill, options)) ?? this.#make(bill, options);
     });
     this.#signing = answered.catch(() => {});
-    return answered;
+    return until(options.signal, answered);
   }
 
   /** Waits for a deal's end, and sends its spends if it is asked to. */
@@ -145,7 +146,7 @@ export async function pay(core: Core, bill: Bill, reservation: Reservation, opti
   try {
     const [paid, source] = [reservation.vouchers, guardSource(bill)];
     const deal = plan(bill, keys.receiver(bill.nonce), paid, guard && { owner: guard.publicKey, source });
-    const spends = await keys.signLegs(deal, paid);
+    const spends = await until(options.signal, keys.signLegs(deal, paid)); // a chip may wait for its user
     const { lastRound } = bill;
     if (guard) spends.push(guard.sign(core.client.network.id, source, deal.payload, { lastRound }));
     const payment: Payment = { bill, paid, deal, spends };

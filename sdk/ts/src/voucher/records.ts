@@ -3,6 +3,8 @@ import { managedNonce } from "@noble/ciphers/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
 import { mapPooled } from "../pool.js";
+import { throwIfAborted } from "../stop.js";
+import { until } from "../time.js";
 import { type Hash, toHex, ZERO_HASH } from "../verify/bytes.js";
 import { encodeBill } from "./encode.js";
 import { VoucherError } from "./errors.js";
@@ -31,6 +33,12 @@ export const STORE_CALLS = 16;
 
 export function each<T, R>(items: readonly T[], { signal }: CallOptions, work: (item: T) => Promise<R>): Promise<R[]> {
   return mapPooled(items, STORE_CALLS, work, signal);
+}
+
+/** Ends by its signal even if the store does not. A write may then land later, as after any failure. */
+async function call<T>(signal: AbortSignal | undefined, ask: () => Promise<T>): Promise<T> {
+  throwIfAborted(signal);
+  return until(signal, ask());
 }
 
 /** The last letter of an open record's name. Earlier releases wrote one record for both, with no such letter. */
@@ -106,11 +114,12 @@ export class Records {
   }
 
   async list({ signal }: CallOptions): Promise<string[]> {
-    return (await this.#store.list(this.#account, signal)).filter((name) => /^[a-z0-9]{1,80}$/.test(name));
+    const names = await call(signal, () => this.#store.list(this.#account, signal));
+    return names.filter((name) => /^[a-z0-9]{1,80}$/.test(name));
   }
 
   async get(name: string, { signal }: CallOptions): Promise<Uint8Array | undefined> {
-    const sealed = await this.#store.get(this.#account, name, signal);
+    const sealed = await call(signal, () => this.#store.get(this.#account, name, signal));
     try {
       return sealed ? this.#cipher(name).decrypt(sealed) : undefined;
     } catch (cause) {
@@ -124,11 +133,11 @@ export class Records {
   }
 
   put(name: string, data: Uint8Array, { signal }: CallOptions): Promise<void> {
-    return this.#store.put(this.#account, name, this.#cipher(name).encrypt(data), signal);
+    return call(signal, () => this.#store.put(this.#account, name, this.#cipher(name).encrypt(data), signal));
   }
 
-  async delete(names: readonly string[], options: CallOptions): Promise<void> {
-    await each(names, options, (name) => this.#store.delete(this.#account, name, options.signal));
+  async delete(names: readonly string[], { signal }: CallOptions): Promise<void> {
+    await each(names, { signal }, (name) => call(signal, () => this.#store.delete(this.#account, name, signal)));
   }
 
   #cipher(name: string) {

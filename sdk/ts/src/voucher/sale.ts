@@ -1,5 +1,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import type { CallOptions } from "../client/options.js";
+import { until } from "../time.js";
 import { type Hash, Reader } from "../verify/bytes.js";
 import { QUORUM, readCheckpoint } from "../verify/checkpoint.js";
 import type { CertifiedRound } from "../verify/verifier.js";
@@ -82,7 +83,7 @@ export class Sale {
     if (!this.#kept.has(payload) && (await isVoid(core, p, options))) return this.#dismiss(p, options);
     const why = this.#take(p);
     if (why) return this.#decline(p, why, options);
-    const own = await core.keys.signLegs(p.deal, p.bill.offered).catch(unsettled);
+    const own = await until(options.signal, core.keys.signLegs(p.deal, p.bill.offered)).catch(unsettled);
     await enter(core, p, options).catch(unsettled);
     this.#release();
     await drive(core, p, [...p.spends, ...own], options).catch((error) => {

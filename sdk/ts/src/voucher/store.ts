@@ -25,14 +25,14 @@ export interface HttpStoreOptions {
   readonly fetch?: typeof fetch;
 }
 
-const TIMEOUT_MS = 30_000;
+export const STORE_TIMEOUT_MS = 30_000;
 const MAX_RECORD_BYTES = MAX_SIZE + 28; // with AES-GCM's nonce and tag
 const MAX_LIST_BYTES = 128 << 20; // two million names
 
 /** A store on a server, such as the wallet maker's, which runs the Go package's StoreHandler. */
 export function httpStore(url: string, { token, fetch: send }: HttpStoreOptions = {}): Store {
   const call = (method: string, account: string, name: string, parent?: AbortSignal, data?: Uint8Array) =>
-    within(TIMEOUT_MS, parent, async (signal) => {
+    within(STORE_TIMEOUT_MS, parent, async (signal) => {
       const response = await (send ?? fetch)(`${url.replace(/\/$/, "")}/${name}`, {
         method,
         // The account is not in the URL, which proxies log. So all accounts share the URLs, and none may be cached.

@@ -57,7 +57,22 @@ test("two tabs share a wallet, which outlasts the browser", async (t) => {
   assert.deepEqual(await second.evaluate("balances()"), [10, 0]);
   await second.evaluate("pay(3)");
   assert.deepEqual(await first.evaluate("balances()"), [7, 3]);
-  await first.evaluate("pay(2)");
+
+  // A dialog stops the first tab just after it has asked for a write, as a phone does when it suspends one.
+  await first.evaluate(`{
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (...record) {
+      IDBObjectStore.prototype.put = put;
+      queueMicrotask(alert);
+      return put.apply(this, record);
+    };
+  }`);
+  const [suspended, paid] = [first.waitForEvent("dialog"), first.evaluate("pay(2)")];
+  const dialog = await suspended;
+  const stalled = 'new Promise((resolve) => setTimeout(resolve, 25000, "stalled"))';
+  assert.deepEqual(await second.evaluate(`Promise.race([balances(), ${stalled}])`), [7, 3]);
+  await dialog.dismiss();
+  await paid;
   await browser.close();
   browser = await launch();
   assert.deepEqual(await (await newTab(browser)).evaluate("balances()"), [5, 5]);
