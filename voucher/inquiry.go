@@ -68,7 +68,7 @@ type inquiry struct {
 	withheld map[proof.Hash]uint64
 	detour   *detour // if set, it passes over what it would otherwise wait for
 	priority *priority
-	routine  bool // it is Sync's, and gives way
+	routine  *allowance // set if it is Sync's, which gives way
 }
 
 func (w *Wallet) inquire() *inquiry {
@@ -79,7 +79,7 @@ func (w *Wallet) inquire() *inquiry {
 
 // inquireBy is for a step of Sync, so Sync does not give way to it.
 func (w *Wallet) inquireBy(d *detour) *inquiry {
-	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, 0, map[proof.Hash]uint64{}, d, new(priority), false}
+	return &inquiry{w.client, &w.proved, facts{}, proof.MaxBundleStates, 0, map[proof.Hash]uint64{}, d, new(priority), nil}
 }
 
 func (q *inquiry) add(answers ...proof.Answer) {
@@ -115,9 +115,12 @@ func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOpti
 			began = time.Now()
 		}
 		count, again := min(q.size, len(ids)), time.Duration(0)
+		if q.routine != nil {
+			count = q.routine.await(ctx, q.client, count)
+		}
 		o.GiveUp = func(why client.Refusal, _ string, wait time.Duration) bool {
 			q.served = 0
-			if why == client.RateLimited && !q.routine {
+			if why == client.RateLimited && q.routine == nil {
 				q.priority.press()
 			}
 			if why == client.RateLimited && (time.Since(began) < rateWait || q.mustYield(wanted)) {
@@ -128,7 +131,9 @@ func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOpti
 		bundle, answers, err := prove(ctx, ids[:count], o)
 		switch limited := errors.Is(err, client.ErrRateLimited) && ctx.Err() == nil; {
 		case err == nil:
-			q.add(answers...)
+			if q.add(answers...); q.routine != nil {
+				q.routine.use(count)
+			}
 			if q.served++; q.served >= growAfter {
 				q.size = min(2*q.size, proof.MaxBundleStates)
 			}

@@ -4,26 +4,9 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"time"
 
-	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/test/known"
 )
-
-func TestOpenSyncLeavesAPhoneItsBurst(t *testing.T) {
-	known.Skip(t)
-	inTown(t, func(n *town) {
-		all, small := n.addToken("all", "--rate", "10000"), n.addToken("phone", "--rate", "2", "--burst", "100")
-		time.Sleep(3 * time.Second)
-		n.client = n.connect(client.Options{Token: all})
-		n.issuer.client = n.client
-		payer, phone := n.purse(n.euro.Of(1), 3*MaxLegs), n.wallet()
-		must(phone.Issue(n.ctx, Terms{Issuer: phone.Issuer()}.Of(1), 100))
-		phone.client = n.connect(client.Options{Token: small})
-		must(phone.Sync(n.ctx))
-		n.pay(payer, phone, n.euro.Of(MaxLegs))
-	}, "--replicas", "1")
-}
 
 func TestOpenForgottenDealsLeaveAStoreNoLarger(t *testing.T) {
 	known.Skip(t)

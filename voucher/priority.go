@@ -26,7 +26,7 @@ func (p *priority) isPressed() bool {
 
 // mustYield reports whether a bundle, which was first wanted at some time, has to wait for other calls.
 func (q *inquiry) mustYield(wanted time.Time) bool {
-	return q.routine && q.priority.isPressed() && time.Since(wanted) < maxYield
+	return q.routine != nil && q.priority.isPressed() && time.Since(wanted) < maxYield
 }
 
 // yield waits for them, and reports whether it had to.

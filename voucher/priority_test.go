@@ -22,3 +22,30 @@ func TestSyncDoesNotGiveWayToItself(t *testing.T) {
 		}
 	})
 }
+
+func TestSyncLeavesAPhoneItsBurst(t *testing.T) {
+	inTown(t, func(n *town) {
+		all, small := n.addToken("all", "--rate", "10000"), n.addToken("phone", "--rate", "2", "--burst", "100")
+		time.Sleep(3 * time.Second)
+		n.client = n.connect(client.Options{Token: all})
+		n.issuer.client = n.client
+		payer, phone := n.purse(n.euro.Of(1), 3*MaxLegs), n.wallet()
+		must(phone.Issue(n.ctx, Terms{Issuer: phone.Issuer()}.Of(1), 100))
+		phone.client = n.connect(client.Options{Token: small})
+		must(phone.Sync(n.ctx))
+		n.pay(payer, phone, n.euro.Of(MaxLegs))
+	}, "--replicas", "1")
+}
+
+func TestSyncKeepsAFasterTokensPace(t *testing.T) {
+	inTown(t, func(n *town) {
+		token := n.addToken("till")
+		time.Sleep(3 * time.Second)
+		must(n.issuer.Issue(n.ctx, n.euro.Of(1), 300))
+		n.issuer.client = n.connect(client.Options{Token: token})
+		began := time.Now()
+		if must(n.issuer.Sync(n.ctx)); time.Since(began) > 10*time.Second {
+			n.Errorf("300 lookups at 100 a second took %v", time.Since(began))
+		}
+	}, "--shards", "1", "--replicas", "1")
+}

@@ -45,12 +45,16 @@ func (q *inquiry) isWithheld(ctx context.Context, failure error) bool {
 		return errors.Is(failure, errRationed)
 	}
 	q.size = proof.MaxBundleStates
-	n := newNonce()
-	bundle, _, err := q.client.Prove(ctx, []proof.Hash{hash("keelstone/voucher/probe1", n[:])}, 0)
+	bundle, _, err := q.client.Prove(ctx, []proof.Hash{madeUpState()}, 0)
 	if err == nil {
 		q.cache.reach(bundle.Checkpoint.Round)
 	}
 	return err == nil
+}
+
+func madeUpState() proof.Hash {
+	n := newNonce()
+	return hash("keelstone/voucher/probe1", n[:])
 }
 
 // provable lists those of some states that are neither known to be spent, nor withheld.

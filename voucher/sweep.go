@@ -34,7 +34,7 @@ func (r *reconciliation) sweep(ctx context.Context) error {
 			continue
 		}
 		q := r.inquire()
-		q.detour, q.routine = newDetour(r.client), true
+		q.detour, q.routine = newDetour(r.client), r.allowance
 		stranger := r.isStrangers(p)
 		if stranger && r.owesNothing(brief, q, p) {
 			if err := r.discard(ctx, name, p); err != nil {

@@ -67,7 +67,7 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 		return err
 	}
 	r := reconciliation{Wallet: w, stores: shelves{own}, q: w.inquire()}
-	r.q.routine = true
+	r.q.routine = w.allowance
 	var failures []error
 	for _, store := range backups {
 		backup, err := openShelf(ctx, newRecords(w.keys, store))

@@ -35,6 +35,7 @@ type Wallet struct {
 	proved    factCache
 	dates     dateCache
 	priority  priority
+	allowance *allowance
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
 	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since
 	synced    atomic.Bool // the last Sync has succeeded
@@ -69,7 +70,7 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 		k.chip = &key{c.Chip, owner}
 	}
 	w := &Wallet{
-		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1),
+		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1), allowance: newAllowance(),
 		books: books{batches: map[string]bool{}, issued: map[Terms]map[Serial]uint64{}, linked: map[Terms]map[batchID]LinkBatch{}},
 		stock: stock{}, openBills: map[string]bool{}, endedOf: map[string][]string{},
 		held: map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},

@@ -16,14 +16,15 @@ import { connect, forge, pay, townOf } from "./vouchers.js";
 
 const local = await LocalNetwork.init("--round", "500ms", "--replicas", "1");
 const client = await connect(local, "all", "--rate", "10000");
-const [small, usual, poor] = [
+const [small, usual, poor, slow] = [
   await connect(local, "small", "--rate", "20", "--burst", "8"),
   await connect(local, "usual"),
   await connect(local, "poor", "--quota", "2"),
+  await connect(local, "slow", "--rate", "2", "--burst", "100"),
 ];
 await local.up();
 after(() => {
-  for (const each of [client, small, usual, poor]) each.close();
+  for (const each of [client, small, usual, poor, slow]) each.close();
   return local.stop();
 });
 const { person, stranger } = townOf(client);
@@ -55,6 +56,14 @@ describe("limits", { concurrency: 3 }, () => {
     );
     // The two that came back go alone, where no quota can cut their deals short.
     assert.equal((await (await till.reopen()).redeem(till.terms, "shop")).length, 2 + 1);
+  });
+
+  test("sync leaves a phone half of its burst", async () => {
+    const phone = await townOf(slow).stranger();
+    await phone.issue({ issuer: phone.issuer, text: "EUR", lapses: 0, amount: 1 }, 90);
+    await phone.sync();
+    const states = Array.from({ length: 40 }, () => hashOf(randomUUID()));
+    await slow.prove(states, { giveUp: (why, reason) => why === "rate limited" && !reason.includes("other states") });
   });
 
   test("a small burst stops nothing", async () => {

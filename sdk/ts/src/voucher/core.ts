@@ -1,6 +1,7 @@
 import type { Client } from "../client/client.js";
 import type { CallOptions } from "../client/options.js";
 import type { CertifiedRound } from "../verify/verifier.js";
+import type { Allowance } from "./burst.js";
 import type { Facts } from "./deal.js";
 import type { History } from "./history.js";
 import type { Holdings } from "./holdings.js";
@@ -21,6 +22,7 @@ export interface Core {
   /** The dates of rounds that it has fetched, in Unix milliseconds. */
   readonly dates: Map<number, number>;
   readonly priority: Priority;
+  readonly allowance: Allowance;
 }
 
 /** A wallet during one `sync`. */

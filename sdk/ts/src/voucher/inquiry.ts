@@ -8,12 +8,12 @@ import { pause } from "../time.js";
 import { type Bundle, MAX_BUNDLE_STATES } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { State } from "../verify/verifier.js";
+import { type Allowance, madeUpState } from "./burst.js";
 import { type Deal, Facts } from "./deal.js";
 import { type Detour, OutOfReachError, RationedError } from "./detour.js";
-import { newNonce } from "./keys.js";
 import { Priority } from "./priority.js";
 import { throwAny } from "./shelf.js";
-import { hashFor, MAX_HISTORY, MAX_LEGS } from "./terms.js";
+import { MAX_HISTORY, MAX_LEGS } from "./terms.js";
 
 /**
  * How long a call waits for its token's limits with no progress.
@@ -52,8 +52,8 @@ export class Inquiry {
   readonly #withheld = new Map<Hash, number>();
   /** If set, it passes over what it would otherwise wait for. */
   detour: Detour | undefined;
-  /** It is `sync`'s, and gives way. */
-  routine = false;
+  /** Set if it is `sync`'s, which gives way. */
+  routine: Allowance | undefined;
   readonly #priority: Priority;
 
   constructor(
@@ -88,7 +88,8 @@ export class Inquiry {
     const mustYield = () => this.routine && this.#priority.holdsBack(wanted);
     for (let began = wanted; ; ) {
       for (; mustYield() && !signal?.aborted; began = performance.now()) await pause(MIN_RETRY_MS, signal);
-      const some = ids.slice(0, this.#size);
+      const count = Math.min(this.#size, ids.length);
+      const some = ids.slice(0, (await this.routine?.wait(this.#client, count, this.#options)) ?? count);
       let againMs = 0;
       const giveUp = (why: Refusal, _: string, waitMs: number) => {
         this.#served = 0;
@@ -100,6 +101,7 @@ export class Inquiry {
       try {
         const bundle = await (this.detour ?? this.#client).prove(some, { ...this.#options, ...terms, giveUp });
         this.add(...bundle.states);
+        this.routine?.use(some.length);
         if (++this.#served >= GROW_AFTER) this.#size = Math.min(2 * this.#size, MAX_BUNDLE_STATES);
         return bundle;
       } catch (error) {
@@ -158,7 +160,7 @@ export class Inquiry {
   async #isWithheld(failure: unknown): Promise<boolean> {
     if (!isRefusal(failure, "unauthorized")) return failure instanceof RationedError;
     this.#size = MAX_BUNDLE_STATES;
-    const probe = await this.#client.prove([hashFor("probe", newNonce())], this.#options).catch(() => undefined);
+    const probe = await this.#client.prove([madeUpState()], this.#options).catch(() => undefined);
     this.#cache.add(...(probe?.states ?? []));
     return probe !== undefined;
   }

@@ -29,7 +29,7 @@ export function sweep(r: Reconciliation): Promise<void> {
       const p = await read(stores, name, parseStoredPayment).catch(() => undefined); // what is not known is kept
       if (!p) continue;
       const inquiry = new Inquiry(r, { ...options, signal }, new Detour(r.client));
-      inquiry.routine = true;
+      inquiry.routine = r.allowance;
       const stranger = isStrangers(r, p);
       if (stranger && (await owesNothing(r, inquiry, p).catch(() => false))) await discard(r, name, p);
       // One that has committed came too late for the till's account.

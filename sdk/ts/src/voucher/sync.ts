@@ -77,7 +77,7 @@ const DETOURS = 3;
  */
 async function consult(r: Reconciliation): Promise<void> {
   const { holdings, strays, inquiry, options } = r;
-  inquiry.routine = true;
+  inquiry.routine = r.allowance;
   const pass = async (detour?: Detour) => {
     const failures: unknown[] = [];
     const note = (error: unknown) => failures.push(error);

@@ -2,6 +2,7 @@ import type { Client } from "../client/client.js";
 import type { CallOptions } from "../client/options.js";
 import type { Hash } from "../verify/bytes.js";
 import { accountOwner } from "./account.js";
+import { Allowance } from "./burst.js";
 import { type Core, latest } from "./core.js";
 import { Facts } from "./deal.js";
 import { encodePayment } from "./encode.js";
@@ -55,6 +56,7 @@ export class Wallet {
       proved: new Facts(),
       dates: new Map(),
       priority: new Priority(),
+      allowance: new Allowance(),
     };
     this.#payer = new Payer(this.#core);
   }
