@@ -18,7 +18,7 @@ var takenBack = hash("keelstone/voucher/takenback1")
 // Claim moves a link's voucher into this wallet. It is ErrClaimed if another wallet was first, or the link was
 // taken back. After ErrUnsettled, call it again. The wallet that has claimed a link gets nil each time, on any of
 // its devices, even if its store has lost the claim. So nil is no reason to release goods. A claim that went to a chip
-// is ErrClaimed on a device without that chip.
+// is ErrClaimed on a device that has neither the chip nor the claim in its store.
 func (w *Wallet) Claim(ctx context.Context, link *Link) error {
 	h, owner, err := link.open(w.network)
 	if err != nil {
@@ -89,6 +89,17 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 			return unsettled(err)
 		}
 		return nil
+	}
+	// Only the device with a chip can work out its claim, so the others go by the store.
+	own, err := w.look(ctx)
+	if err != nil {
+		return unsettled(err)
+	}
+	tag := w.records.tag(spent.Payload[:])
+	for name := range own.names {
+		if receipt, _ := receiptIn(name); dealTagIn(receipt) == tag && (name[:1] == openRecord || receipt[:1] == paidRecord) {
+			return nil
+		}
 	}
 	return fmt.Errorf("%w: another wallet was first", ErrClaimed)
 }

@@ -32,6 +32,7 @@ func (s HTTPStore) call(ctx context.Context, method, account, name string, body 
 		return nil, err
 	}
 	request.Header.Set(accountHeader, account)
+	request.Header.Set("Cache-Control", "no-cache, no-store") // whatever the server says
 	if s.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.Token)
 	}
@@ -82,6 +83,8 @@ func (s HTTPStore) Delete(ctx context.Context, account, name string) error {
 // it can open an account, so put it behind your own TLS, sign-in and quotas.
 func StoreHandler(store Store) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// All accounts share the URLs. And a proxy may keep a 204, which would hide a record that is stored later.
+		w.Header().Set("Cache-Control", "no-store")
 		ctx, account, name := r.Context(), r.Header.Get(accountHeader), strings.TrimPrefix(r.URL.Path, "/")
 		listing := name == "" && r.Method == http.MethodGet
 		if !isName(account) || !isName(name) && !listing {
@@ -117,8 +120,7 @@ func StoreHandler(store Store) http.Handler {
 			w.WriteHeader(http.StatusNoContent)
 		default:
 			w.Header().Set("Content-Type", binaryType)
-			w.Header().Set("Cache-Control", "no-store") // all accounts share the URLs
-			_, _ = w.Write(answer)                      // the caller notices an answer that is cut short
+			_, _ = w.Write(answer) // the caller notices an answer that is cut short
 		}
 	})
 }

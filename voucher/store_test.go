@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"keelstone.example/keelstone/client"
@@ -99,6 +100,22 @@ func TestTheHandlerRefusesWhatIsNoRecord(t *testing.T) {
 			t.Errorf("%v got status %d", c, answer.Code)
 		}
 	}
+}
+
+func TestNoProxyMayKeepAStoresAnswer(t *testing.T) {
+	handler := StoreHandler(newMemory())
+	store := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r)
+		for _, rule := range []string{r.Header.Get("Cache-Control"), w.Header().Get("Cache-Control")} {
+			if !strings.Contains(rule, "no-store") {
+				t.Errorf("%s %s has the rule %q", r.Method, r.URL, rule)
+			}
+		}
+	}))
+	must(store.Get(t.Context(), "a", "b"))
+	want(t, store.Put(t.Context(), "a", "b", []byte("c")), nil)
+	must(store.Get(t.Context(), "a", "b"))
+	must(store.List(t.Context(), "a"))
 }
 
 func BenchmarkAnIssuerOfTenThousand(b *testing.B) {

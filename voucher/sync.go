@@ -47,10 +47,11 @@ type reconciliation struct {
 	q      *inquiry
 }
 
-// reconcile goes round again for a deal that ended meanwhile with a leg out of reach. Only its receipt leads to that refund.
+// reconcile goes round again for a deal that ended meanwhile with a leg out of reach, as only its receipt leads to that
+// refund. It does so too for a record that was listed and not returned, which other devices may have deleted and restored.
 func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
 	err := w.reconcileOnce(ctx, backups)
-	if err == nil && w.unread.Load() {
+	if err == nil && w.unread.Load() || errors.Is(err, errWithheld) && ctx.Err() == nil {
 		err = w.reconcileOnce(ctx, backups)
 	}
 	w.synced.Store(err == nil)

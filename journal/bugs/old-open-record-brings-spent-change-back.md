@@ -42,4 +42,6 @@ No order of work makes a balance right after every short call, as a restore has 
 
 **Cause.** A record that is listed and not returned is excused only if a second listing lacks it. The phone deletes the old record just before another device reads it, and the tablet gives it back before that listing.
 
-**Test.** `TestOpenSyncWithPassesWhileOtherDevicesDeleteAndRestoreARecord` plays that order with three devices, and is expected to fail. The tester's own order was not traced. With two devices, 500 random orders that ran one's whole calls inside the other's did not show it.
+**Fix.** The call goes round once more, with new listings. To excuse the record if a second read returned it would have let the call succeed without having taken it in. **Cost.** A store that does withhold a record costs a call twice its lookups.
+
+**Test.** `TestSyncWithPassesWhileOtherDevicesDeleteAndRestoreARecord` plays that order with three devices, and `voucher-races.test.ts` one record's absence. Both failed before. The tester's own order was not traced. With two devices, 500 random orders that ran one's whole calls inside the other's did not show it.

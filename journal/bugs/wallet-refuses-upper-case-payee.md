@@ -8,4 +8,6 @@
 
 **Fix.** `ownerOf` gives one text for each key, wherever two are compared. Vouchers that were already paid that way are now taken. Go compares bytes, and never had this.
 
-**Test.** "a key is the same however it is written". **Cost.** None.
+The voucher library has since replaced that wallet. Its invoices carry bytes, it takes an issuer in any case, and it refuses a chip whose key is not in lower case.
+
+**Test.** "keys in capitals lose no payment", in `voucher-change.test.ts`. **Cost.** None.

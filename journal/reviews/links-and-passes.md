@@ -24,5 +24,5 @@ A model that wrote none of it ran an event on a local network from the guide and
 ## Not reached
 
 - A batch whose writer dies before the stamp, or which TypeScript restores, is missing from another device's `Unredeemed` until that device syncs or meets one of its serials. No credit is wrong for it. [Since fixed](../bugs/tally-misses-a-batch-in-its-store.md).
-- A claim into a chip is `ErrClaimed` on the wallet's other devices. The leaf has only the deal's hash, so they cannot tell it from a stranger's.
+- A claim into a chip is `ErrClaimed` on the wallet's other devices. The leaf has only the deal's hash, so they cannot tell it from a stranger's. [They now ask the store](../bugs/chips-claim-looks-like-a-strangers.md).
 - `admit` takes any pass of its issuer for its group, whatever the text in `--terms`, as each seat has its own text. Two events that name a group alike admit each other's passes.

@@ -30,7 +30,7 @@ Of 205 on real processes at d9ccdd46, 192 were right. [The step of all clocks](.
 | `export-leaves-out-imported-states`, `import-checks-only-first-thousand-owners`, `import-takes-wrong-hash-from-shifted-row` | An import needs `--expect-states` | `TestArchiveMirrorAndExport`, `TestEveryOwnerIsChecked`, `TestAShiftedRowIsRefusedWhereverItStands` |
 | `certified-spend-is-refused-as-overloaded`, `polls-of-accepted-spend-are-refused`, `stranger-uses-up-a-spends-passes` | Their load no longer overloads a gateway | `TestARestartedWalletIsNotToldRefusedOfASpendThatIsLogged`, `TestABusyGatewayHearsTheFewNewcomersOut`, `TestAStrangerCannotUseUpAnOwnersPasses` |
 | `refresh-calls-a-true-proof-false` | A mirror's *unspent* needs `--max-age` | A copy that gives it, which is right |
-| `ts-wallet-refuses-upper-case-payee`, `wallets-lose-change-in-a-power-cut` | The example wallets became the voucher library | Only tests of the parts: keys in upper case, and `TestAStoreSyncsItsFolderAfterTheRename` |
+| `ts-wallet-refuses-upper-case-payee`, `wallets-lose-change-in-a-power-cut` | The example wallets became the voucher library | Only tests of the parts: keys in upper case, and `TestAStoreSyncsItsFolderAfterTheRename`. `voucher-change.test.ts` has since played both on whole wallets |
 
 ## The simulation
 

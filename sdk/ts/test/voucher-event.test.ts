@@ -84,3 +84,11 @@ test("a ticket is checked in, and its pass admits once", async () => {
   assert.equal((await admit(gate, pass)).text, "final");
   await assert.rejects(admit(gate, pass), { code: "used" });
 });
+
+test("a chip's claim is the wallet's on its other devices", async () => {
+  const [[link = ""], seed, store] = [(await issue("chip", 1)).links, newSeed(), new MemoryStore()];
+  const tablet = await open(seed, store);
+  await (await Wallet.open({ client, seed, store, chip: await P256OwnerKey.generate() })).claim(link);
+  await tablet.claim(link);
+  await assert.rejects((await open()).claim(link), { code: "claimed" });
+});

@@ -11,6 +11,7 @@ import { Inquiry } from "./inquiry.js";
 import { Keys } from "./keys.js";
 import { message, readNonce, readSignature, readValue } from "./parse.js";
 import { type Bill, type Payment, plan } from "./payment.js";
+import { dealTagIn, Kind, receiptIn } from "./records.js";
 import { catchUp } from "./replay.js";
 import { drive, enter } from "./settle.js";
 import { checkLapse, hashFor, MAX_SIZE, NONCE_BYTES, type Value } from "./terms.js";
@@ -101,6 +102,14 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   const own = [claimUntil, claimsOf(core.keys.chipless(), link)] // the claim may be older than the chip
     .flatMap((until) => Array.from({ length: CLAIM_ROUNDS }, (_, i) => until(spent.round + i)))
     .find(({ payload }) => payload === spent.payload);
-  demand(own, "claimed", "another wallet was first");
-  await catchUp(core, inquiry, await own.sign(), options).catch(unsettled);
+  if (own) await catchUp(core, inquiry, await own.sign(), options).catch(unsettled);
+  else demand(await isStored(core, spent.payload, options).catch(unsettled), "claimed", "another wallet was first");
+}
+
+/** Only the device with a chip can work out its claim, so the others go by the store. */
+async function isStored({ holdings, records }: Core, payload: Hash, options: CallOptions): Promise<boolean> {
+  const [{ names }, tag] = [await holdings.look(options), records.tag(payload)];
+  return [...names]
+    .map((name) => receiptIn(name) ?? name)
+    .some((name) => dealTagIn(name) === tag && (name[0] === Kind.open || name[0] === Kind.committed));
 }

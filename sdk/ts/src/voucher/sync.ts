@@ -37,7 +37,10 @@ export async function readStore(core: Core, options: CallOptions): Promise<void>
 export async function reconcile(core: Core, backup: Store | undefined, options: CallOptions): Promise<number> {
   const { holdings } = core;
   try {
-    await reconcileOnce(core, backup, options);
+    await reconcileOnce(core, backup, options).catch((error) => {
+      if (!(error instanceof WithheldError)) throw error;
+      return reconcileOnce(core, backup, options); // other devices may have deleted the record, and restored it
+    });
     // A deal has ended meanwhile with a leg out of reach. Only its receipt leads to that refund.
     if (holdings.unread) await reconcileOnce(core, backup, options);
   } catch (error) {
