@@ -57,6 +57,9 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 		err := w.send(ctx, q.known, spends)
 		if errors.Is(err, client.ErrRateLimited) { // the token may earn the rest in time
 			limited, err = err, nil
+			if slices.ContainsFunc(spends, func(s proof.SignedSpend) bool { return q.known[s.StateID()].Spent }) {
+				continue // a round has passed, and a lookup would take half of what a phone earns in one
+			}
 		}
 		if err == nil && p.deal.decide(q.known) == undecided {
 			err = w.watch(ctx, q, p)

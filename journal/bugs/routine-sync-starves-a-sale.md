@@ -20,6 +20,8 @@
 
 **Fix.** `Sync` takes 50 lookups at once, and then two a second, as a phone earns them. Before it slows down it asks for a bundle of 64. A bundle is served whole or not at all, so a phone with 50 left is refused for nothing. Any other answer, or a wait of under 2 s, shows a faster token, and lifts the limit for a minute.
 
+That alone was not enough: the payment still aborted with 10 of its 33 spends unsent. Between tries it looked a leg up, which took half of the rate. It now looks only after a try that has bound nothing.
+
 | Option | Why not |
 |---|---|
 | Pace every wallet | A till with 10,000 vouchers would need 80 minutes |

@@ -51,7 +51,10 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
   try {
     while (!p.deal.decide(known)) {
       const unsent = spends.filter(({ owner, source }) => !known.spent.has(stateId(owner, source)));
+      const [bound, limitedBefore] = [known.spent.size, limited];
       await Promise.all(unsent.map(send)); // at once, to share a round
+      // A round has passed, and a lookup would take half of what a phone earns in one.
+      if (limited !== limitedBefore && known.spent.size > bound) continue;
       if (!p.deal.decide(known)) await watch(core, inquiry, p);
     }
   } catch (error) {
