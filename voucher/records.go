@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -20,6 +21,7 @@ const (
 	abortedRecord = "a" // a payment whose deal aborted, or in a till one that came too late for its account
 	issuedRecord  = "i" // a value, and the serials that were issued with it
 	linksRecord   = "l" // a batch of links
+	packRecord    = "f" // many markers of forgotten receipts
 	signedRecord  = "s" // before a bill's tag, that a device has signed a payment of it
 	doneRecord    = "d" // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 )
@@ -39,12 +41,20 @@ type records struct {
 	store   Store
 	account string
 	cipher  cipher.AEAD
+
+	fullPacks *sync.Map // the markers in each, by its name
 }
 
 func newRecords(k keys, store Store) records {
 	block, _ := aes.NewCipher(k.derive("records", nil)) // 32 bytes are a valid key
 	aead, _ := cipher.NewGCMWithRandomNonce(block)      // and AES a valid block
-	return records{k, store, hex.EncodeToString(k.derive("account", nil)), aead}
+	return records{k, store, hex.EncodeToString(k.derive("account", nil)), aead, new(sync.Map)}
+}
+
+// in returns the same account in another store.
+func (r records) in(store Store) records {
+	r.store = store
+	return r
 }
 
 func (r records) tag(data []byte) string {

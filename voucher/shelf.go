@@ -22,7 +22,8 @@ type shelf struct {
 
 	mu          sync.Mutex
 	names       map[string]bool
-	unread      map[string]error // listed records that could not be read
+	unpacked    map[string][]string // the markers in each record that is one, or a pack that is not full
+	unread      map[string]error    // listed records that could not be read
 	failedReads int
 }
 
@@ -32,11 +33,15 @@ func openShelf(ctx context.Context, r records) (*shelf, error) {
 }
 
 func (s *shelf) list(ctx context.Context) error {
-	names, err := s.records.list(ctx)
-	if err == nil {
-		s.names = names
+	for listings := 1; ; listings++ {
+		names, err := s.records.list(ctx)
+		if err != nil {
+			return err
+		}
+		if whole, err := s.unpack(ctx, names); whole || err != nil || listings == maxListings {
+			return err
+		}
 	}
-	return err
 }
 
 // has reports whether a record is there and sound, for all that is known.

@@ -81,10 +81,17 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 		return err
 	}
 	forgotten := r.stores.forgottenBills()
-	names := slices.DeleteFunc(r.stores.named(""), func(name string) bool {
-		return !r.lacks(s, name) || name[:1] == signedRecord && forgotten[tagIn(name)]
-	})
-	return each(ctx, names, func(_ int, name string) error {
+	var names []string
+	for _, other := range r.stores { // there are only two, so none is listed twice
+		for name := range other.names {
+			if other != s && r.lacks(s, name) && (name[:1] != signedRecord || !forgotten[tagIn(name)]) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	markers := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isPackable(name) })
+	err = each(ctx, slices.DeleteFunc(names, isPackable), func(_ int, name string) error {
 		var found []byte
 		err := r.stores.read(ctx, name, func(data []byte) error {
 			found = data
@@ -95,6 +102,10 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 		}
 		return s.put(ctx, name, found)
 	})
+	if err != nil {
+		return err
+	}
+	return s.pack(ctx, markers)
 }
 
 // hasLeft reports whether a held voucher is known to have been in a store that no longer lists it.
@@ -128,6 +139,8 @@ func (r *reconciliation) lacks(s *shelf, name string) bool {
 	case unsureRecord:
 		h := r.strays[name]
 		return h != nil && s != r.stores[0] && !s.has(voucherIn(name)) && r.q.heardAt(h.id) == 0
+	case packRecord: // each store has its own, but a damaged one can be replaced
+		return s.names[name]
 	case openRecord:
 		return !s.hasReceipt(name)
 	case paidRecord, abortedRecord:
@@ -136,13 +149,18 @@ func (r *reconciliation) lacks(s *shelf, name string) bool {
 	return true
 }
 
-// forgottenBills returns the tags of the bills that have a forgotten receipt.
+// forgottenBills says, of each bill that is marked as signed, whether it has a forgotten receipt.
 func (all shelves) forgottenBills() map[string]bool {
 	bills := map[string]bool{}
+	for _, name := range all.named(signedRecord) {
+		bills[tagIn(name)] = false
+	}
 	for _, s := range all {
 		for name := range s.names {
 			if receipt, ok := receiptIn(name); ok && receipt != name {
-				bills[tagIn(receipt)] = true
+				if _, signed := bills[tagIn(receipt)]; signed {
+					bills[tagIn(receipt)] = true
+				}
 			}
 		}
 	}

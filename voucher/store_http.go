@@ -15,7 +15,7 @@ import (
 const (
 	accountHeader = "Keelstone-Account" // not in the URL, which proxies log
 	maxRecordSize = MaxSize + 28        // with AES-GCM's nonce and tag
-	maxListSize   = 128 << 20           // two million names
+	maxListSize   = 448 << 20           // seven million names, so that an earlier release's full store opens and is packed
 	storeTimeout  = 30 * time.Second
 )
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -71,7 +72,7 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 	r.q.routine = w.allowance
 	var failures []error
 	for _, store := range backups {
-		backup, err := openShelf(ctx, newRecords(w.keys, store))
+		backup, err := openShelf(ctx, w.records.in(store))
 		if failures = append(failures, err); err == nil {
 			r.stores = append(r.stores, backup)
 		}
@@ -228,18 +229,19 @@ type storedAt struct {
 	name   string
 }
 
-// scrub reads, once, the records that nothing else has read: the batches, and all of
+// scrub reads, once, the records that nothing else has read: the batches and packs, and all of
 // the backup's. So damage is found while there is still a sound copy to replace it.
 func (r *reconciliation) scrub(ctx context.Context) error {
 	return each(ctx, r.stores, func(i int, s *shelf) error {
-		kinds := []string{issuedRecord, linksRecord}
-		if i > 0 {
-			kinds = []string{""}
+		var names []string
+		for name := range s.names {
+			if isMarker(name) || i == 0 && !strings.Contains(issuedRecord+linksRecord+packRecord, name[:1]) {
+				continue
+			}
+			if _, sound := r.scrubbed.Load(storedAt{i > 0, name}); !sound {
+				names = append(names, name)
+			}
 		}
-		names := slices.DeleteFunc(shelves{s}.named(kinds...), func(name string) bool {
-			_, sound := r.scrubbed.Load(storedAt{i > 0, name})
-			return sound || isMarker(name)
-		})
 		return each(ctx, names, func(_ int, name string) error {
 			return shelves{s}.read(ctx, name, func([]byte) error {
 				r.scrubbed.Store(storedAt{i > 0, name}, nil)

@@ -147,6 +147,8 @@ async function play(open: (home: Home) => Promise<App>) {
   const ticket = await exporter.export(exporter.vouchers().find((v) => v.text === "Seat")?.id ?? "");
   assert.equal(await alice("import", { data: await bank("restate", { data: toHex(ticket) }) }), "ok");
   await alice("forget", { count: 1 });
+  await alice("balance", { value: seat }); // which packs that marker
+  await alice("forget", { count: 1 });
   await bank("sign", { data: await till("invoice", { value: euros(5) }) }); // which stays open
 
   const records = recordsIn(homes.alice);

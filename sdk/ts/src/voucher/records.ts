@@ -22,6 +22,7 @@ export const Kind = {
   aborted: "a",
   issued: "i", // a value, and the serials that were issued with it
   links: "l", // a batch of links
+  pack: "f", // many markers of forgotten receipts
   signed: "s", // before a bill's tag, that a device has signed a payment of it. Go devices list the store only then
   done: "d", // before a receipt's name, that it is forgotten; before a batch's, that all its vouchers were made
 } as const;
@@ -78,16 +79,24 @@ export const isShorter = (name: string, than: string) =>
  * copies of a wallet can share an account with no lock, and never overwrite each other's work.
  */
 export class Records {
+  /** The markers in each full pack, by its name. */
+  readonly fullPacks: Map<string, string[]>;
   readonly #keys: Keys;
   readonly #store: Store;
   readonly #account: string;
   readonly #secret: Uint8Array;
 
-  constructor(keys: Keys, store: Store) {
+  constructor(keys: Keys, store: Store, fullPacks = new Map<string, string[]>()) {
+    this.fullPacks = fullPacks;
     this.#keys = keys;
     this.#store = store;
     this.#account = toHex(keys.derive("account"));
     this.#secret = keys.derive("records");
+  }
+
+  /** The same account in another store. */
+  in(store: Store): Records {
+    return new Records(this.#keys, store, this.fullPacks);
   }
 
   tag(data: Uint8Array | Hash): string {

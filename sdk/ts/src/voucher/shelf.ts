@@ -1,10 +1,14 @@
 import type { CallOptions } from "../client/options.js";
 import { messageOf } from "../client/result.js";
 import { hasCode, VoucherError } from "./errors.js";
+import { unpack } from "./packs.js";
 import { each, type Records, receiptsOf, STORE_CALLS } from "./records.js";
 
 /** Tells a store that is down from one that cannot read a few records. */
 export const MAX_FAILED_READS = 2 * STORE_CALLS;
+
+/** Bounds how often a store is listed again, because a pack went into a larger one before it was read. */
+const MAX_LISTINGS = 3;
 
 /** No failure if the record has left the listing too: a copy of the wallet has just deleted it. */
 export class WithheldError extends Error {}
@@ -15,6 +19,8 @@ export const isDamage = (problem: unknown) => hasCode(problem, "damaged");
 export class Shelf {
   readonly records: Records;
   names = new Set<string>();
+  /** The markers in each record that is one, or a pack that is not full. */
+  unpacked = new Map<string, string[]>();
   /** The listed records that could not be read, and why. */
   readonly unread = new Map<string, unknown>();
   readonly #options: CallOptions;
@@ -26,7 +32,9 @@ export class Shelf {
   }
 
   async list(): Promise<this> {
-    this.names = new Set(await this.records.list(this.#options));
+    for (let left = MAX_LISTINGS; left > 0; left--) {
+      if (await unpack(this, await this.records.list(this.#options), this.#options)) break;
+    }
     return this;
   }
 
@@ -77,8 +85,8 @@ export class Shelf {
 
 /** The records of some kinds in any of the stores, in order. */
 export function named(stores: readonly Shelf[], ...kinds: string[]): string[] {
-  const names = new Set(stores.flatMap((s) => [...s.names]));
-  return [...names].filter((name) => kinds.some((kind) => name.startsWith(kind))).sort();
+  const names = stores.flatMap((s) => [...s.names].filter((name) => kinds.some((kind) => name.startsWith(kind))));
+  return [...new Set(names)].sort();
 }
 
 /** Returns a record from the first store that has it sound. */

@@ -1,5 +1,6 @@
 import type { Reconciliation } from "./core.js";
 import { encodePayment, encodeVoucher } from "./encode.js";
+import { isPackable, pack } from "./packs.js";
 import { dealTagIn, each, isShorter, Kind, mayDelete, receiptsOf, tagIn, voucherIn } from "./records.js";
 import { named, read, type Shelf, throwAny } from "./shelf.js";
 
@@ -50,11 +51,19 @@ async function fill(r: Reconciliation, s: Shelf, old: readonly string[]): Promis
   }
   await each([...missing], options, ([name, encode]) => s.put(name, encode()));
   const isStale = marksForgottenBill(stores);
-  const lacking = named(stores, "").filter((name) => lacks(r, s, name) && !isStale(name));
-  await each(lacking, options, async (name) => {
-    const data = await read(stores, name, (data) => data);
-    if (data) await s.put(name, data);
-  });
+  const lacking = stores
+    .filter((other) => other !== s) // there are only two, so none is listed twice
+    .flatMap((other) => [...other.names].filter((name) => lacks(r, s, name) && !isStale(name)))
+    .sort();
+  await each(
+    lacking.filter((name) => !isPackable(name)),
+    options,
+    async (name) => {
+      const data = await read(stores, name, (data) => data);
+      if (data) await s.put(name, data);
+    },
+  );
+  await pack(s, lacking.filter(isPackable));
 }
 
 /**
@@ -68,6 +77,7 @@ function hasLeft({ own, holdings }: Reconciliation, s: Shelf, { id, name }: { id
 /** Whether a store should get a copy of another's record. */
 function lacks({ keys, own, strays, inquiry }: Reconciliation, s: Shelf, name: string): boolean {
   if (s.has(name)) return false;
+  if (name[0] === Kind.pack) return s.names.has(name); // each store has its own, but a damaged one can be replaced
   if (name[0] === Kind.open) return !s.hasReceipt(name);
   if (isReceipt(name)) return !s.has(Kind.done + name);
   const [h, { known }] = [strays.get(name), inquiry];
@@ -80,9 +90,14 @@ function lacks({ keys, own, strays, inquiry }: Reconciliation, s: Shelf, name: s
 
 /** Returns a test for the marks that a bill was signed, where the bill has a forgotten receipt. */
 function marksForgottenBill(stores: readonly Shelf[]): (name: string) => boolean {
-  const markers = named(stores, Kind.done + Kind.committed, Kind.done + Kind.aborted);
-  const bills = new Set(markers.map((name) => tagIn(name.slice(1))));
-  return (name) => name[0] === Kind.signed && bills.has(tagIn(name));
+  const [marks, stale] = [new Set(named(stores, Kind.signed)), new Set<string>()];
+  for (const { names } of marks.size > 0 ? stores : []) {
+    for (const name of names) {
+      const mark = Kind.signed + tagIn(name.slice(1));
+      if (isPackable(name) && marks.has(mark)) stale.add(mark);
+    }
+  }
+  return (name) => stale.has(name);
 }
 
 /** Deletes spent vouchers, the marks that forgotten bills were signed, and each superseded record whose successor the store has. */

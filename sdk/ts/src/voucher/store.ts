@@ -27,7 +27,7 @@ export interface HttpStoreOptions {
 
 export const STORE_TIMEOUT_MS = 30_000;
 const MAX_RECORD_BYTES = MAX_SIZE + 28; // with AES-GCM's nonce and tag
-const MAX_LIST_BYTES = 128 << 20; // two million names
+const MAX_LIST_BYTES = 448 << 20; // seven million names, so that an earlier release's full store opens and is packed
 
 /** A store on a server, such as the wallet maker's, which runs the Go package's StoreHandler. */
 export function httpStore(url: string, { token, fetch: send }: HttpStoreOptions = {}): Store {

@@ -13,7 +13,7 @@ import { Detour } from "./detour.js";
 import { Inquiry } from "./inquiry.js";
 import { finishBatches } from "./issuer.js";
 import { parseStoredPayment, parseVoucher } from "./parse.js";
-import { dealTagIn, each, isMarker, Kind, Records, tagIn, voucherIn } from "./records.js";
+import { dealTagIn, each, isMarker, Kind, tagIn, voucherIn } from "./records.js";
 import { readReceipts, replayReceipts } from "./replay.js";
 import { settleOutbox } from "./settle.js";
 import { isDamage, load, named, Shelf, throwAny, WithheldError } from "./shelf.js";
@@ -58,7 +58,7 @@ async function reconcileOnce(core: Core, backup: Store | undefined, options: Cal
   const { stores } = r;
   const failures: unknown[] = [];
   const note = (error: unknown) => void failures.push(error);
-  if (backup) await new Shelf(new Records(core.keys, backup), options).list().then((s) => stores.push(s), note);
+  if (backup) await new Shelf(core.records.in(backup), options).list().then((s) => stores.push(s), note);
   // The stores come first, as a gateway that does not answer may use up the call's time.
   for (const step of [read, readReceipts, spread]) await step(r).catch(note);
   const online = await latest(core, options).catch(note);
@@ -131,13 +131,15 @@ async function read({ holdings, keys, own, stores, strays, options }: Reconcilia
 }
 
 /**
- * Reads, once, the records that nothing else has read: the batches, and all of the
+ * Reads, once, the records that nothing else has read: the batches and packs, and all of the
  * backup's. So damage is found while there is still a sound copy to replace it.
  */
 async function scrub({ holdings: { scrubbed }, own, stores, options }: Reconciliation): Promise<void> {
   for (const s of stores) {
-    const [sound, kinds] = s === own ? [scrubbed.own, [Kind.issued, Kind.links]] : [scrubbed.backup, [""]];
-    const names = named([s], ...kinds).filter((name) => s.has(name) && !sound.has(name) && !isMarker(name));
+    const [sound, kinds] = s === own ? [scrubbed.own, [Kind.issued, Kind.links, Kind.pack]] : [scrubbed.backup, [""]];
+    const names = [...s.names].filter(
+      (name) => !isMarker(name) && kinds.some((kind) => name.startsWith(kind)) && s.has(name) && !sound.has(name),
+    );
     await each(names, options, (name) => s.read(name, () => sound.add(name)));
   }
 }
