@@ -31,8 +31,9 @@ func newPruneArchiveCommand() *cobra.Command {
 		Use:   "prune --dir D",
 		Short: "Delete old bases from an archive, and pack its small objects",
 		Long: `Keeps the two newest bases of each subtree that give their certified roots, and
-deletes older ones. It merges the small objects of each thousand rounds into a pack,
-reads that back, and deletes those that it has. No round, leaf or signed spend is lost.
+deletes older ones. It merges the small objects of each thousand rounds into a pack.
+The next prune reads that back, and deletes those that it has. No round, leaf or signed
+spend is lost.
 
 It is safe while the network runs, beside mirrors, checks, recoveries and other
 prunes, and if it is killed. Run it hourly. It needs no key and no node, but on S3 it

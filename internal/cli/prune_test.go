@@ -68,9 +68,13 @@ func (u *user) prunesUnderLoad(place string, round int, meanwhile func()) {
 	dry := u.run(0, "archive prune NET --archive %s --dry-run", place)
 	pruned := u.runUnderLoad("archive prune --dir net")
 	u.want(pruned, "bases_deleted", dry["bases_deleted"], "dry_run", false)
+	next := u.runUnderLoad("archive prune --dir net") // which deletes what the first has packed
 	for folder, least := range map[string]int{"bases": 4, "leaves": round / 4, "spends": round / 4, "rounds": round / 4} {
-		if change := pruned["folders"].(object)[folder].(object); change["objects_deleted"].(float64) < float64(least) {
-			u.Errorf("in %s, it did only %v", folder, change)
+		deleted := func(result object) float64 {
+			return result["folders"].(object)[folder].(object)["objects_deleted"].(float64)
+		}
+		if deleted(pruned)+deleted(next) < float64(least) {
+			u.Errorf("in %s, they deleted only %v and %v", folder, deleted(pruned), deleted(next))
 		}
 	}
 	u.want(u.run(0, "archive check NET --archive %s", place), "intact", true)

@@ -15,9 +15,12 @@ import (
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 )
 
+// prune runs two, as the second deletes what the first has packed.
 func (n *network) prune(b bucket.Deleter) {
-	pruned, err := archive.Prune{Bucket: b, Network: n.Network, Shape: n.Shape, Waiting: func(string) {}}.Run(n.t.Context())
-	n.must(errors.Join(append(pruned.Problems, err)...))
+	for range 2 {
+		pruned, err := archive.Prune{Bucket: b, Network: n.Network, Shape: n.Shape, Waiting: func(string) {}}.Run(n.t.Context())
+		n.must(errors.Join(append(pruned.Problems, err)...))
+	}
 }
 
 // Small folders give it as many as half a day would.

@@ -44,11 +44,13 @@ var archiveBugs = []bug{
 	plant("old-rounds-not-swept", "internal/shard/archiver/sweep_rounds.go", `	if !s.whole || v.now >= s.restUntil {`, `	if s.whole = true; s.whole {
 		return s.progress(v), nil
 	} else {`).by("internal/shard", "TestAnIncompleteCopyIsNotCurrentUntilItIsWhole"),
-	plant("pack-not-read-back", "internal/store/archive/prune.go", `(hasPack || !p.DryRun)`, `hasPack`).
+	plant("pack-not-read-back", "internal/store/archive/prune.go", `data, err := p.read(ctx, s.packOf(folder), maxObject)`, `data := p.buildPack(folder, originals)`).
 		by("internal/store/archive", "TestNothingIsDeletedThatWasNotReadBackFromItsPack"),
+	plant("pack-read-back-at-once", "internal/store/archive/prune.go", `if packed {`, `if _, _ = p.deletePacked(ctx, s, folder); packed {`).
+		by("internal/store/archive", "TestAPackThatOnlyACacheHasWholeCostsNoRun"),
 	plant("kept-bases-not-verified", "internal/store/archive/prune_bases.go", `if sound {`, `if sound || true {`).
 		by("internal/store/archive", "TestABaseThatCannotBeVerifiedIsNotOneOfTheTwo"),
-	plant("first-base-not-recorded", "internal/store/archive/prune_bases.go", `(!recorded || oldest < first)`, `recorded && oldest < first`).
+	plant("first-base-not-recorded", "internal/store/archive/prune_bases.go", `recorded && first <= old[0].round`, `!recorded || first <= old[0].round`).
 		by("internal/store/archive", "TestAPruneLeavesAGapALoss"),
 	plant("changed-folder-skipped", "internal/store/archive/vetted.go", `sum != v.walked[folder]`, `sum == 1`).
 		by("internal/store/archive", "TestOnlyAFolderThatWasSoundAndHasNotChangedIsSkipped"),

@@ -74,7 +74,7 @@ func (r *run) checkPruned() {
 	if r.checkMended(); r.failed() {
 		return
 	}
-	err := errors.Join(r.pruneThrough(patchy{&r.archive.store, r.Rand().Uint32(), 1}), r.pruneThrough(&r.archive.store))
+	err := errors.Join(r.pruneThrough(patchy{&r.archive.store, r.Rand().Uint32(), 1}), r.pruneThrough(&r.archive.store), r.pruneThrough(&r.archive.store))
 	if err == nil {
 		err = r.checkWhole(number)
 	}

@@ -16,13 +16,22 @@ const (
 	packEvery = 50 * time.Millisecond
 	// repackAfter spaces the passes from round 1, which find what could not be packed, or has been put back from a copy.
 	repackAfter = time.Hour
+	// readBackAfter is how long after it has written a pack a replica goes back, to read that and delete the originals.
+	readBackAfter = time.Minute
 )
 
 // folderPruner packs old runs and deletes their files, so that an archive in a folder uses up its disk's bytes before its
 // inodes, even if nobody prunes it. Every replica does so, as any may be the only one that reaches the archive.
 type folderPruner struct {
-	leaves, rounds uint64        // the first round of each chain's next folder
+	leaves, rounds packCursor
 	repackAt       time.Duration // zero until this pass has caught up
+}
+
+// packCursor is a place in one chain. It knows each folder by its first round.
+type packCursor struct {
+	next   uint64
+	back   uint64        // the first folder whose pack it has written and not read back
+	backAt time.Duration // zero if there is none
 }
 
 func (w *folderPruner) work(ctx context.Context, v view) (progress, error) {
@@ -46,13 +55,20 @@ func (w *folderPruner) work(ctx context.Context, v view) (progress, error) {
 }
 
 // packNext packs a folder if it is due. It moves on even if that fails, so that one folder cannot hold up the rest.
-func (v view) packNext(ctx context.Context, chain archive.Chain, next *uint64, written uint64) error {
-	folder, end := *next, archive.NextFolder(*next)
+func (v view) packNext(ctx context.Context, chain archive.Chain, c *packCursor, written uint64) error {
+	if c.backAt > 0 && v.now >= c.backAt {
+		c.next, c.backAt = c.back, 0
+	}
+	folder, end := c.next, archive.NextFolder(c.next)
 	if end+packAfter+packTurn*uint64(v.Index) > min(written, v.settled()) {
 		return nil
 	}
-	*next = end
-	return chain.PruneFolder(ctx, folder, v.spendsFrom(ctx).round)
+	c.next = end
+	packed, err := chain.PruneFolder(ctx, folder, v.spendsFrom(ctx).round)
+	if packed && c.backAt == 0 {
+		c.back, c.backAt = folder, v.now+readBackAfter
+	}
+	return err
 }
 
 // pruneWatch reads when the operator's prune last finished, for an alert.

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/bits"
 	"slices"
 	"strings"
@@ -110,12 +111,15 @@ func TestOverAYearAPrunedArchiveHoldsAtMost450BytesALeaf(t *testing.T) {
 		if !renewed && today < days { // it is largest just after a renewal
 			continue
 		}
-		pruned, err := archive.Prune{Bucket: b, Network: y.committee.Network, Shape: proof.Standard, Waiting: func(string) {}}.Run(t.Context())
-		size := sizeBesideRounds(y, b)
-		if err != nil || len(pruned.Problems) > 0 || today >= 7 && size > 450*y.leaves { // before that, most bases are bare headers
-			t.Fatalf("on day %d it holds %d bytes a leaf: %v %v", today, size/y.leaves, pruned.Problems, err)
+		for range 2 { // of the day's hourly prunes, the second deletes what the first has packed
+			pruned, err := archive.Prune{Bucket: b, Network: y.committee.Network, Shape: proof.Standard, Waiting: func(string) {}}.Run(t.Context())
+			y.must(errors.Join(append(pruned.Problems, err)...))
+			deleted += pruned.Total().DeletedBytes - pruned.Total().PackBytes
 		}
-		deleted += pruned.Total().DeletedBytes - pruned.Total().PackBytes
+		size := sizeBesideRounds(y, b)
+		if today >= 7 && size > 450*y.leaves { // before that, most bases are bare headers
+			t.Fatalf("on day %d it holds %d bytes a leaf", today, size/y.leaves)
+		}
 		t.Logf("day %d: %d bytes a leaf, or %d unpruned", today, size/y.leaves, (size+deleted)/y.leaves)
 	}
 	source, err := y.archive.Source(t.Context(), archive.Want{Round: y.round.Block, Last: proof.Subtrees - 1, Shape: proof.Standard, Scratch: disk.NewMem()})

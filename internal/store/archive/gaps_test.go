@@ -205,7 +205,7 @@ func TestAPruneMakesNoLossOfAGapFromBeforeTheArchive(t *testing.T) {
 
 func TestNoBaseIsDeletedUntilTheFirstIsOnRecord(t *testing.T) {
 	r := newAged(t)
-	pruned, err := r.prune(mangling{r.memory, firstBases, func([]byte) []byte { return nil }}, false)
+	pruned, err := r.prune(mangling{r.memory, firstBases, func([]byte) []byte { return nil }})
 	if kept := r.baseRounds(); err != nil || len(pruned.Problems) != 1 || !slices.Equal(kept, r.bases) {
 		t.Errorf("it keeps %v of %v: %v %v", kept, r.bases, pruned.Problems, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/parallel"
 )
 
 // windowSize is how much of a pack one request reads.
@@ -129,6 +130,50 @@ func (a *Archive) readIndex(ctx context.Context, folder string) (*pack, error) {
 		err = nil
 	}
 	return p, err
+}
+
+var errDamagedIndex = fmt.Errorf("%w in its index, which readers get past until more of it is damaged: put it back from a copy", ErrDamaged)
+
+// DamagedIndexes names each pack, or zip of an earlier release, whose index is damaged. It opens none of the spends before a round.
+func (a *Archive) DamagedIndexes(ctx context.Context, spendsFrom uint64) (damage []error, err error) {
+	all, err := a.seriesOfRuns(ctx)
+	for i := 0; i < len(all) && err == nil; i++ {
+		s, from := all[i], uint64(0)
+		if kinds[s.top()] == kindSpends {
+			from = spendsFrom - spendsFrom%PerFolder
+		}
+		err = a.folders(ctx, s, from, Newest, func(folders []listed) error {
+			names := make([]string, len(folders))
+			err := parallel.Run(len(folders), maxWorkers, func(i int) (err error) {
+				names[i], err = a.damagedIndex(ctx, s, folders[i].round)
+				return err
+			})
+			for _, name := range names {
+				if name != "" {
+					damage = append(damage, &ObjectError{name, errDamagedIndex})
+				}
+			}
+			return err
+		})
+	}
+	return damage, err
+}
+
+func (a *Archive) damagedIndex(ctx context.Context, s series, folder uint64) (name string, err error) {
+	data, err := a.Patient().read(ctx, s.packOf(folder), maxIndex)
+	if err == nil {
+		_, err = parseIndex(data)
+	}
+	switch {
+	case Unreachable(err):
+		return "", err
+	case err != nil && !errors.Is(err, ErrMissing):
+		return s.packOf(folder), nil
+	}
+	if name, err = bucket.DamagedZip(ctx, a.bucket, s.path(folder, 1)); err != nil {
+		return "", outage{fmt.Errorf("read the zip in %s: %w", s.path(folder, 1), err)}
+	}
+	return name, nil
 }
 
 // A failing disk may take seconds over each bad sector, so a reading ends at the last of maxBadSectors.

@@ -21,7 +21,8 @@ import (
 
 // Prune deletes what an archive has twice. There are two rules, and nothing else is ever deleted:
 //
-//   - A loose run goes once this prune has read the same bytes back from its folder's pack.
+//   - A loose run goes once this prune has read the same bytes back from its folder's pack, which an earlier
+//     one wrote. A read just after the write may come from a cache, and say nothing of what the store has kept.
 //   - A base goes once this prune has read two later ones of its subtree, and each gave its certified root.
 //
 // No prune deletes a pack, or a subtree's last two sound bases. So what one prune has read stays
@@ -89,19 +90,21 @@ type pruning struct {
 
 	mu      sync.Mutex
 	account Pruned
+	noRoom  error // why some bases were left
 }
 
 // Run prunes the archive. Even with an error, it returns what it has done.
 func (p Prune) Run(ctx context.Context) (_ Pruned, err error) {
 	run := &pruning{Prune: p, verifier: proof.NewShapedVerifier(p.Network, p.Shape), account: newAccount()}
 	run.Archive, err = Open(ctx, p.Bucket, p.Network.ID)
-	if err == nil { // bases first, which makes room for packs in a place that is full
+	if err == nil { // all that it deletes comes before its packs, which makes room in a place that is full
 		run.Archive = run.Patient()
 		err = run.pruneBases(ctx)
 	}
 	if err == nil {
 		err = run.pruneRuns(ctx)
 	}
+	err = cmp.Or(err, run.noRoom)
 	slices.SortFunc(run.account.Bases, func(a, b BaseName) int {
 		return cmp.Or(cmp.Compare(a.Subtree, b.Subtree), cmp.Compare(a.Round, b.Round))
 	})
@@ -166,7 +169,7 @@ func (a *Archive) folders(ctx context.Context, s series, from, before uint64, vi
 type progress struct {
 	// Round is the archive's last when a prune last went through all of it.
 	Round uint64 `json:"round"`
-	// Packed has the first folder of each series that is still to be packed.
+	// Packed has the first folder of each series that is still to be packed, or whose packed objects are still to be deleted.
 	Packed map[series]uint64 `json:"packed"`
 }
 
@@ -204,7 +207,7 @@ const (
 	packers = 4
 )
 
-// pruneRuns packs each series' folders, from where the last prune stopped.
+// pruneRuns goes through each series' folders, from where the last prune stopped. It deletes in those that have a pack, and then packs the others.
 func (p *pruning) pruneRuns(ctx context.Context) error {
 	all, err := p.seriesOfRuns(ctx)
 	if err != nil {
@@ -214,10 +217,27 @@ func (p *pruning) pruneRuns(ctx context.Context) error {
 	if err = cmp.Or(err, p.readSpendsFrom(ctx)); err != nil {
 		return err
 	}
+	var unpacked []seriesFolder
 	for _, s := range all {
-		if err := p.pruneSeries(ctx, s, reached); err != nil {
+		found, err := p.pruneSeries(ctx, s, reached)
+		if err != nil {
 			return err
 		}
+		unpacked = append(unpacked, found...)
+	}
+	err = parallel.Run(len(unpacked), packers, func(i int) error {
+		s, folder := unpacked[i].series, unpacked[i].first
+		p.Waiting("packing " + s.path(folder, 1))
+		packed, err := p.packFolder(ctx, s, folder)
+		if packed {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			reached.Packed[s] = min(reached.Packed[s], folder) // the next prune deletes there
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	if err != nil {
+		return err
 	}
 	if reached.Round, _, err = p.floor(ctx, roundsSeries, Newest); err != nil {
 		return err
@@ -245,22 +265,34 @@ func (a *Archive) seriesOfRuns(ctx context.Context) ([]series, error) {
 	return all, err
 }
 
-func (p *pruning) pruneSeries(ctx context.Context, s series, reached progress) error {
+// seriesFolder is one of a series' lowest folders, by its first round.
+type seriesFolder struct {
+	series series
+	first  uint64
+}
+
+// pruneSeries deletes what the packs have, and returns the folders that need one.
+func (p *pruning) pruneSeries(ctx context.Context, s series, reached progress) (unpacked []seriesFolder, err error) {
 	newest, _, err := p.floor(ctx, s, Newest)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return p.folders(ctx, s, reached.Packed[s], packableBefore(newest), func(folders []listed) error {
-		err := parallel.Run(len(folders), packers, func(i int) error {
-			p.Waiting("packing " + s.path(folders[i].round, 1))
-			return cmp.Or(p.pruneFolder(ctx, s, folders[i].round), ctx.Err())
+	err = p.folders(ctx, s, reached.Packed[s], packableBefore(newest), func(folders []listed) error {
+		needsPack := make([]bool, len(folders))
+		err := parallel.Run(len(folders), packers, func(i int) (err error) {
+			p.Waiting("reading back " + s.path(folders[i].round, 1))
+			needsPack[i], err = p.deletePacked(ctx, s, folders[i].round)
+			return cmp.Or(err, ctx.Err())
 		})
-		if err != nil {
-			return err
+		for i, folder := range folders {
+			if needsPack[i] {
+				unpacked = append(unpacked, seriesFolder{s, folder.round})
+			}
 		}
 		reached.Packed[s] = folders[len(folders)-1].round + PerFolder
-		return p.putProgress(ctx, reached)
+		return err
 	})
+	return unpacked, err
 }
 
 func (p *pruning) markPruned(ctx context.Context) error {
@@ -271,36 +303,55 @@ func (p *pruning) markPruned(ctx context.Context) error {
 	return p.Replacing().putLabel(ctx, prunedVersion)
 }
 
-// pruneFolder gives a folder a pack if it has none, and deletes the loose objects that the pack has.
-func (p *pruning) pruneFolder(ctx context.Context, s series, folder uint64) error {
+// deletePacked deletes the loose objects that a folder's pack has, or reports that the folder needs a pack.
+func (p *pruning) deletePacked(ctx context.Context, s series, folder uint64) (needsPack bool, err error) {
 	small, hasPack, err := p.listPackable(ctx, s, folder, p.spendsFrom)
-	if err != nil {
-		return err
+	if err != nil || !hasPack {
+		return len(small) > 0, err
 	}
 	originals, damage, err := p.readOriginals(ctx, s, small)
 	p.report(damage...)
 	if err != nil || len(originals) == 0 {
-		return err
+		return false, err
 	}
-	var data []byte
-	if !hasPack {
-		data = p.buildPack(folder, originals)
-		err = p.putPack(ctx, s, folder, data)
-	}
-	if err == nil && (hasPack || !p.DryRun) {
-		data, err = p.read(ctx, s.packOf(folder), maxObject)
-	}
+	data, err := p.read(ctx, s.packOf(folder), maxObject)
 	if err != nil && !IsHole(err) {
-		return err
+		return false, err
 	}
 	copied, damaged := copiedIn(data, originals)
 	if damaged != nil {
 		p.report(cmp.Or[error](err, &ObjectError{s.packOf(folder), damaged}))
 	}
 	if err := p.markPruned(ctx); err != nil {
-		return err
+		return false, err
 	}
-	return cmp.Or(p.delete(ctx, s, copied), p.putBack(ctx, s, originals, copied))
+	return false, cmp.Or(p.delete(ctx, s, copied), p.putBack(ctx, s, originals, copied))
+}
+
+// packFolder gives a folder a pack, and deletes nothing. It reports whether a later prune may have something to delete there.
+func (p *pruning) packFolder(ctx context.Context, s series, folder uint64) (packed bool, err error) {
+	small, hasPack, err := p.listPackable(ctx, s, folder, p.spendsFrom)
+	if err != nil || hasPack {
+		return hasPack, err
+	}
+	originals, damage, err := p.readOriginals(ctx, s, small)
+	p.report(damage...)
+	if err != nil || len(originals) == 0 {
+		return false, err
+	}
+	if err := p.markPruned(ctx); err != nil { // now, as the packs may leave no room for it
+		return false, err
+	}
+	if err := p.putPack(ctx, s, folder, p.buildPack(folder, originals)); err != nil || p.DryRun {
+		return true, err
+	}
+	// A later prune would take a pack that the store has dropped or emptied for one that is still to be written.
+	start, err := p.read(ctx, s.packOf(folder), 1)
+	if IsHole(err) || err == nil && len(start) == 0 {
+		p.report(cmp.Or[error](err, &ObjectError{s.packOf(folder), ErrTruncated}))
+		return false, nil
+	}
+	return true, err
 }
 
 // putBack follows a deletion, which may have hung for any time. It writes again what the pack has lost in that time,
@@ -363,16 +414,21 @@ func (a *Archive) InFolder() bool { return bucket.FolderDeleter(a.bucket) != nil
 // NextFolder returns the first round of the folder after the one that holds a round.
 func NextFolder(round uint64) uint64 { return folderAfter(round) }
 
-// PruneFolder does a prune's packing and deleting for the runs that share a folder with a round's, and their spends.
+// PruneFolder does one prune's packing or deleting for the runs that share a folder with a round's, and their spends.
+// It reports whether it has written a pack, whose originals a later call deletes.
 // The archive must be InFolder. What is damaged stays loose, and is for the caller's checks to find.
-func (c Chain) PruneFolder(ctx context.Context, round, spendsFrom uint64) (err error) {
+func (c Chain) PruneFolder(ctx context.Context, round, spendsFrom uint64) (packed bool, err error) {
 	p := &pruning{Prune: Prune{Bucket: bucket.FolderDeleter(c.archive.bucket)}, Archive: c.archive, spendsFrom: spendsFrom, account: newAccount()}
 	all := []series{c.series}
 	if c.kind == kindLeaves {
 		all = append(all, spendsOf(c.shard), talliesOf(c.shard))
 	}
 	for _, s := range all {
-		err = errors.Join(err, p.pruneFolder(ctx, s, round-round%PerFolder))
+		needsPack, failed := p.deletePacked(ctx, s, round-round%PerFolder)
+		if needsPack {
+			needsPack, failed = p.packFolder(ctx, s, round-round%PerFolder)
+		}
+		packed, err = packed || needsPack && failed == nil, errors.Join(err, failed)
 	}
-	return err
+	return packed, err
 }

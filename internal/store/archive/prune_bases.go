@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/parallel"
@@ -39,26 +40,55 @@ func (p *pruning) pruneSubtree(ctx context.Context, subtree uint8) error {
 		return err
 	}
 	keepFrom, err := p.oldestToKeep(ctx, subtree, bases)
-	first, recorded := p.firstBases[subtree]
-	if oldest := bases[0].round; err == nil && oldest < keepFrom && (!recorded || oldest < first) && !p.DryRun {
-		if err = p.recordFirstBase(ctx, subtree, oldest); IsHole(err) {
-			p.report(err)
-			return nil
-		}
-	}
 	if err != nil {
 		return err
 	}
 	kept := func(l listed) bool { return l.round >= keepFrom }
-	// The ends go first, so that no base is ever there without its parts.
-	for _, base := range slices.DeleteFunc(bases, kept) {
+	for i := range parts {
+		parts[i] = slices.DeleteFunc(parts[i], kept)
+	}
+	old := slices.DeleteFunc(bases, kept)
+	first, recorded := p.firstBases[subtree]
+	if len(old) == 0 || p.DryRun || recorded && first <= old[0].round {
+		return p.deleteBases(ctx, subtree, old, parts)
+	}
+	err = p.recordFirstBase(ctx, subtree, old[0].round)
+	if isFull(err) { // the first base's end can stand for the record until the rest has made room
+		if err := p.deleteBases(ctx, subtree, old[1:], parts); err != nil {
+			return err
+		}
+		old, parts = old[:1], nil
+		err = p.recordFirstBase(ctx, subtree, old[0].round)
+	}
+	switch {
+	case isFull(err): // other subtrees, or the runs, may still make room for the next prune
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.noRoom = err
+		return nil
+	case IsHole(err):
+		p.report(err)
+		return nil
+	case err != nil:
+		return err
+	}
+	return p.deleteBases(ctx, subtree, old, parts)
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// deleteBases deletes the ends first, so that no reader finds a base without its parts. The parts are by folder.
+func (p *pruning) deleteBases(ctx context.Context, subtree uint8, ends []listed, parts [][]listed) error {
+	for _, base := range ends {
 		if err := p.delete(ctx, basesOf(subtree), []listed{base}); err != nil {
 			return err
 		}
 		p.record(func(account *Pruned) { account.Bases = append(account.Bases, BaseName{subtree, base.round}) })
 	}
 	for _, folder := range parts {
-		if err := p.delete(ctx, partsOf(subtree), slices.DeleteFunc(folder, kept)); err != nil {
+		if err := p.delete(ctx, partsOf(subtree), folder); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -110,13 +111,30 @@ func (r *aged) baseRounds() (rounds []uint64) {
 	return rounds
 }
 
-func (r *record) prune(b bucket.Deleter, dry bool) (Pruned, error) {
+func (r *record) pruneOnce(b bucket.Deleter, dry bool) (Pruned, error) {
 	return Prune{Bucket: b, Network: r.Network, Shape: proof.Standard, DryRun: dry, Waiting: func(string) {}}.Run(r.Context())
+}
+
+// prune runs two prunes, of which the second deletes what the first has packed. It adds up their accounts.
+func (r *record) prune(b bucket.Deleter) (Pruned, error) {
+	sum, err := r.pruneOnce(b, false)
+	if err != nil {
+		return sum, err
+	}
+	second, err := r.pruneOnce(b, false)
+	sum.Bases = append(sum.Bases, second.Bases...)
+	for _, problem := range second.Problems {
+		note(&sum.Problems, problem)
+	}
+	for name, c := range second.Folders {
+		sum.Folders[name] = new(Pruned{Folders: map[string]*Change{"first": sum.Folders[name], "second": c}}.Total())
+	}
+	return sum, err
 }
 
 func (r *record) mustPrune(b bucket.Deleter) Pruned {
 	r.Helper()
-	pruned, err := r.prune(b, false)
+	pruned, err := r.prune(b)
 	if err := errors.Join(append(pruned.Problems, err)...); err != nil {
 		r.Error(err)
 	}
@@ -202,18 +220,24 @@ func flip(offset int) func([]byte) []byte {
 func TestAPruneKeepsTwoBasesAndEveryRunAndSaysWhatWent(t *testing.T) {
 	r := newAged(t)
 	before := r.memory.Names("")
-	dry, err := r.prune(&hooked{Deleter: r.memory, before: func(changes bool) error {
-		if changes {
-			t.Error("a dry run has changed the archive")
+	var pruned Pruned
+	var after []string
+	for _, packs := range []uint64{5, 0} {
+		dry, err := r.pruneOnce(&hooked{Deleter: r.memory, before: func(changes bool) error {
+			if changes {
+				t.Error("a dry run has changed the archive")
+			}
+			return nil
+		}}, true)
+		must(t, err)
+		pass, err := r.pruneOnce(r.memory, false)
+		must(t, errors.Join(append(pass.Problems, err)...))
+		after = r.memory.Names("")
+		gone := slices.DeleteFunc(before, func(name string) bool { return slices.Contains(after, name) })
+		if !reflect.DeepEqual(dry, pass) || int(pass.Total().Deleted) != len(gone) || pass.Total().Packs != packs {
+			t.Errorf("%d objects went; it says %+v, and its dry run %+v", len(gone), pass.Total(), dry.Total())
 		}
-		return nil
-	}}, true)
-	must(t, err)
-	pruned := r.mustPrune(r.memory)
-	after := r.memory.Names("")
-	gone := slices.DeleteFunc(before, func(name string) bool { return slices.Contains(after, name) })
-	if !reflect.DeepEqual(dry, pruned) || int(pruned.Total().Deleted) != len(gone) || pruned.Total().Packs != 5 {
-		t.Errorf("%d objects went; it says %+v, and its dry run %+v", len(gone), pruned.Total(), dry.Total())
+		before, pruned.Bases = slices.Clone(after), append(pruned.Bases, pass.Bases...)
 	}
 	for _, name := range after {
 		if _, isRun := r.runs[name]; isRun && strings.Contains(name, "000000/000/") {
@@ -225,7 +249,7 @@ func TestAPruneKeepsTwoBasesAndEveryRunAndSaysWhatWent(t *testing.T) {
 	}
 	r.requireWhole()
 	if again := r.mustPrune(r.memory).Total(); again != (Change{}) {
-		t.Errorf("a second prune did %+v", again)
+		t.Errorf("a third prune did %+v", again)
 	}
 }
 
@@ -242,7 +266,7 @@ func TestAPruneMayBeKilledOrOvertakenAtAnyStep(t *testing.T) {
 			}
 			return killed
 		}, func(b bucket.Deleter) {
-			if pruned, err := r.prune(b, false); err != nil && !errors.Is(err, killed) || len(pruned.Problems) > 0 {
+			if pruned, err := r.prune(b); err != nil && !errors.Is(err, killed) || len(pruned.Problems) > 0 {
 				t.Fatal(err, pruned.Problems)
 			}
 			r.open(r.memory)
@@ -305,7 +329,7 @@ func TestABaseThatCannotBeVerifiedIsNotOneOfTheTwo(t *testing.T) {
 	} {
 		restore()
 		c.harm()
-		pruned, err := r.prune(r.memory, false)
+		pruned, err := r.prune(r.memory)
 		if kept := r.baseRounds(); err != nil || len(pruned.Problems) != c.problems || !slices.Equal(kept, r.bases[1:]) {
 			t.Errorf("with %s, it keeps %v of %v: %v %v", name, kept, r.bases, pruned.Problems, err)
 		}
@@ -349,11 +373,87 @@ func TestNothingIsDeletedThatWasNotReadBackFromItsPack(t *testing.T) {
 		func([]byte) []byte { return nil }, func(data []byte) []byte { return data[:0] }, func(data []byte) []byte { return data[:len(data)/2] },
 	} {
 		restore()
-		if pruned, err := r.prune(onlyPacking{mangling{r.memory, packName, harm}, t}, false); err != nil || len(pruned.Problems) != 5 {
+		if pruned, err := r.prune(onlyPacking{mangling{r.memory, packName, harm}, t}); err != nil || len(pruned.Problems) != 5 {
 			t.Fatal(pruned.Problems, err)
 		}
 		r.open(r.memory)
 		r.requireWhole()
+	}
+}
+
+// The store gives each pack back from a cache for a while, and has kept only half of it.
+func TestAPackThatOnlyACacheHasWholeCostsNoRun(t *testing.T) {
+	r := newAged(t)
+	_, err := r.pruneOnce(r.memory, false)
+	must(t, err)
+	for _, name := range r.memory.Names("") {
+		if path.Base(name) == packName {
+			r.memory.Tamper(name, func(data []byte) []byte { return data[:len(data)/2] })
+		}
+	}
+	if pruned, err := r.pruneOnce(r.memory, false); err != nil || len(pruned.Problems) != 5 {
+		t.Error(pruned.Problems, err)
+	}
+	r.open(r.memory)
+	r.requireWhole()
+}
+
+// full takes no write until something has been deleted.
+type full struct {
+	bucket.Deleter
+	freed atomic.Bool
+}
+
+func (f *full) Create(ctx context.Context, name string, data []byte) error {
+	if !f.freed.Load() {
+		return &fs.PathError{Op: "mkdir", Path: name, Err: syscall.ENOSPC}
+	}
+	return f.Deleter.Create(ctx, name, data)
+}
+
+func (f *full) Replace(ctx context.Context, name string, data []byte) error {
+	if !f.freed.Load() {
+		return &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+	}
+	return f.Deleter.Replace(ctx, name, data)
+}
+
+func (f *full) Delete(ctx context.Context, folder string, names []string) error {
+	defer f.freed.Store(true)
+	return f.Deleter.Delete(ctx, folder, names)
+}
+
+func TestAFirstPruneMakesRoomOnAFullDisk(t *testing.T) {
+	r := newAged(t)
+	r.mustPrune(&full{Deleter: r.memory})
+	if based, err := r.basedBy(t.Context(), 3, 1); !based || !slices.Equal(r.baseRounds(), r.bases[2:]) {
+		t.Errorf("it keeps %v of %v, and the first is on record: %v, %v", r.baseRounds(), r.bases, based, err)
+	}
+	r.requireWhole()
+}
+
+// The first prune has filled the disk with its packs of leaves, before it came to the rounds.
+func TestAPruneDeletesWhatIsPackedBeforeItPacksMore(t *testing.T) {
+	r := newAged(t)
+	_, err := r.pruneOnce(r.memory, false)
+	must(t, err)
+	r.lose(roundsSeries.packOf(0))
+	r.mustPrune(&full{Deleter: r.memory})
+	r.requireWhole()
+}
+
+func TestADamagedIndexIsNamedThoughNoRunIsLost(t *testing.T) {
+	r := newAged(t)
+	r.mustPrune(r.memory)
+	for _, harmed := range []string{"", spendsOf(0).packOf(0)} {
+		if harmed != "" {
+			r.memory.Tamper(harmed, flip(headerSize+1))
+		}
+		damage, err := r.DamagedIndexes(t.Context(), 1)
+		must(t, err)
+		if all := errors.Join(damage...); (all == nil) != (harmed == "") || all != nil && (len(damage) > 1 || !strings.Contains(all.Error(), harmed)) {
+			t.Errorf("with %q damaged, it names %v", harmed, damage)
+		}
 	}
 }
 
@@ -378,7 +478,7 @@ func TestAPackThatIsHarmedWhileAPruneHangsCostsNoRun(t *testing.T) {
 			if pack := path.Join(folder, packName); slices.Contains(r.memory.Names(folder), pack) {
 				r.memory.Tamper(pack, harm)
 			}
-		}}, false)
+		}})
 		r.open(r.memory)
 		r.requireWhole()
 		if err != nil || len(pruned.Problems) != 5 {
@@ -402,7 +502,7 @@ func TestAFlippedBitInAPackCostsOneRunAtMostAndThatCanBeMended(t *testing.T) {
 	}
 	r.run(0, link.First, link.Last)
 	r.lose(progressName)
-	if pruned, err := r.prune(r.memory, false); err != nil || pruned.Total().Deleted > 0 {
+	if pruned, err := r.prune(r.memory); err != nil || pruned.Total().Deleted > 0 {
 		t.Fatalf("the mended run was deleted: %+v, %v", pruned.Total(), err)
 	}
 	r.requireWhole()
@@ -544,8 +644,12 @@ func (r *aged) inFolder() (root string, b bucket.Deleter) {
 	return root, b
 }
 
-func (r *aged) pruneAsAReplica() error {
-	return errors.Join(r.RoundsChain().PruneFolder(r.Context(), 0, 1), r.LeavesChain(0).PruneFolder(r.Context(), 0, 1))
+func (r *aged) pruneAsAReplica() (err error) {
+	for _, c := range slices.Repeat([]Chain{r.RoundsChain(), r.LeavesChain(0)}, 2) {
+		_, failed := c.PruneFolder(r.Context(), 0, 1)
+		err = errors.Join(err, failed)
+	}
+	return err
 }
 
 func TestReadersMissNothingWhileReplicasAndAPrunePackOneFolder(t *testing.T) {
@@ -603,7 +707,7 @@ func TestOnlyAPruneThatFinishesSaysSo(t *testing.T) {
 	killed := errors.New("killed")
 	r.atEachStep(true, func() error { return killed }, func(b bucket.Deleter) {
 		want := r.Latest().Header.Round
-		if _, err := r.prune(b, false); err != nil {
+		if _, err := r.pruneOnce(b, false); err != nil {
 			want = 0
 		}
 		if round, err := r.LastPruned(t.Context()); err != nil || round != want {

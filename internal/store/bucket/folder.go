@@ -92,7 +92,18 @@ func (f folder) put(name string, data []byte, write func(string, fs.FileMode, fu
 	if err == nil {
 		f.share(name, fileMode)
 	}
+	if err == nil && path.Base(name) == Pack {
+		f.dropCache(name)
+	}
 	return f.explain(name, err)
+}
+
+// dropCache has the next reader of a file see what the disk has kept, and not what was written.
+func (f folder) dropCache(name string) {
+	if file, err := disk.OS(string(f)).Open(name); err == nil {
+		file.DropCache()
+		_ = file.Close() // it was not written
+	}
 }
 
 const fileMode = 0o640
@@ -219,10 +230,16 @@ func (f folder) Delete(_ context.Context, dir string, names []string) error {
 			return err
 		}
 	}
-	for dir != "." && sudo.Remove(f.path(dir)) == nil {
+	for dir != "." && f.removeIfEmpty(dir) {
 		dir = path.Dir(dir)
 	}
 	return nil
+}
+
+// removeIfEmpty leaves a link to a folder elsewhere, which could be removed however much that holds.
+func (f folder) removeIfEmpty(dir string) bool {
+	info, err := os.Lstat(f.path(dir))
+	return err == nil && info.IsDir() && sudo.Remove(f.path(dir)) == nil
 }
 
 // secure syncs a file, and shares it in case its writer was killed before it could.

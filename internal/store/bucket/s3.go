@@ -177,7 +177,8 @@ func (s *s3) list(ctx context.Context, folder string) ([]Entry, error) {
 	return entries, ctx.Err()
 }
 
-// Delete makes one request for each 1,000 names.
+// Delete makes one request for each 1,000 names, and then lists the folder. The client passes over
+// some of the server's refusals, and takes a key that the answer leaves out for deleted.
 func (s *s3) Delete(ctx context.Context, folder string, names []string) error {
 	_, err := throughThrottling(s.answers, func() (_ any, err error) {
 		objects := make(chan minio.ObjectInfo, len(names))
@@ -190,5 +191,14 @@ func (s *s3) Delete(ctx context.Context, folder string, names []string) error {
 		}
 		return nil, cmp.Or(err, ctx.Err())
 	})
+	if err != nil {
+		return err
+	}
+	left, err := s.List(ctx, folder)
+	for _, name := range names {
+		if _, found := slices.BinarySearchFunc(left, Entry{Name: name}, byName); found {
+			return fmt.Errorf("the server has not deleted %s", name)
+		}
+	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/sudo"
 )
 
 // The seventh release moved a folder's small objects into a zip. Those are still read, and never written or deleted.
@@ -37,6 +38,35 @@ func IsZipped(ctx context.Context, b Bucket, dir string) (bool, error) {
 			return false, nil
 		}
 		return err == nil, err
+	})
+}
+
+// DamagedZip returns the name of a folder's zip if either of its two indexes is damaged. Readers get past that, until the other is too.
+func DamagedZip(ctx context.Context, b Bucket, dir string) (string, error) {
+	outer, f, is := folderOf(b)
+	if !is {
+		return "", nil
+	}
+	return read(ctx, outer, func(context.Context) (string, error) {
+		name := path.Join(dir, zipName)
+		file, err := sudo.Open(f.path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", nil
+		}
+		if err != nil {
+			return "", err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return "", err
+		}
+		central, sound := readCentralIndex(file, info.Size())
+		local, err := walkLocalHeaders(file, info.Size())
+		if err != nil && !disk.IsMediaError(err) || sound && slices.Equal(central, local) {
+			return "", err
+		}
+		return name, nil
 	})
 }
 

@@ -130,6 +130,24 @@ func TestAZipsMembersAreObjectsLikeAnyOthers(t *testing.T) {
 	s.must(errors.Join(os.WriteFile(s.path("runs/005"), []byte("from a copy"), 0o600), s.check()))
 }
 
+func TestDamageToEitherIndexOfAZipIsNamed(t *testing.T) {
+	s := newShelf(t, 4)
+	whole := s.zipped()
+	s.must(s.pack())
+	b, err := Open(string(s.folder))
+	s.must(err)
+	for offset, want := range map[int]string{-1: "", localHeaderSize: "runs/pack.zip", bytes.LastIndex(whole, []byte("002")): "runs/pack.zip"} {
+		data := slices.Clone(whole)
+		if offset >= 0 {
+			data[offset] ^= 1
+		}
+		s.must(os.WriteFile(s.path("runs/"+zipName), data, 0o600))
+		if name, err := DamagedZip(t.Context(), b, "runs"); name != want || err != nil {
+			t.Errorf("with a bit flipped at %d, it names %q: %v", offset, name, err)
+		}
+	}
+}
+
 func TestAZipWithoutItsIndexStillGivesEveryMember(t *testing.T) {
 	s := newShelf(t, 4)
 	whole := s.zipped()

@@ -42,17 +42,23 @@ func indexSum(members []Entry) string {
 // readIndex returns a zip's members in their order. Damage may hide some. If a read fails, it returns
 // those that it has found with the error.
 func readIndex(pack io.ReaderAt, size int64) (members []Entry, err error) {
-	if central, err := zip.NewReader(pack, size); err == nil {
-		for _, member := range central.File {
-			if member.Name != endName {
-				members = append(members, Entry{member.Name, int64(member.CompressedSize64)})
-			}
-		}
-		if central.Comment == indexSum(members) {
-			return members, nil
-		}
+	if members, sound := readCentralIndex(pack, size); sound {
+		return members, nil
 	}
 	return walkLocalHeaders(pack, size)
+}
+
+func readCentralIndex(pack io.ReaderAt, size int64) (members []Entry, sound bool) {
+	central, err := zip.NewReader(pack, size)
+	if err != nil {
+		return nil, false
+	}
+	for _, member := range central.File {
+		if member.Name != endName {
+			members = append(members, Entry{member.Name, int64(member.CompressedSize64)})
+		}
+	}
+	return members, central.Comment == indexSum(members)
 }
 
 func walkLocalHeaders(pack io.ReaderAt, size int64) (members []Entry, err error) {

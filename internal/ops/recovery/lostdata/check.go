@@ -82,6 +82,9 @@ func (d Drill) Run(ctx context.Context) (Verdict, error) {
 			err = run.readSpends(ctx, span.Shard)
 		}
 	}
+	if err == nil {
+		err = run.readIndexes(ctx)
+	}
 	if archive.Unreachable(err) {
 		err = fmt.Errorf("cannot tell whether the archive is sound, since some of it could not be read: %w", err)
 	}
@@ -256,6 +259,20 @@ func (d *drill) checkEnd(ctx context.Context, shard uint16) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// readIndexes names the packs that were read only by getting past their indexes.
+func (d *drill) readIndexes(ctx context.Context) error {
+	from, err := d.firstSpends(ctx)
+	if err != nil {
+		return err
+	}
+	d.Waiting("reading the indexes of the packs")
+	damage, err := d.Archive.DamagedIndexes(ctx, from)
+	for _, fault := range damage {
+		d.add(fault)
+	}
+	return err
 }
 
 // spendsReaders is how many objects of spends are read at once, and maxNamed how many bad ones of a shard are named.
