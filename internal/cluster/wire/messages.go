@@ -11,7 +11,7 @@ import (
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 8 + release.Ahead
+const Version = 9 + release.Ahead
 
 // listing is one kind of message.
 type listing struct {
