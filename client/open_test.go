@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 
 	"keelstone.example/keelstone/proof"
@@ -9,10 +10,11 @@ import (
 )
 
 func TestOpenAProofWithFiveVotesOutlastsOneReplacement(t *testing.T) {
-	known.Skip(t)
 	history := puppet.NewHistory("bob").Wait(1).Replace(1)
 	five := history.Rounds[1].Checkpoint()
-	if _, err := proof.NewVerifier(history.Network).Verify(five); err != nil {
-		t.Errorf("with %d votes: %v", len(five.Votes), err)
+	_, err := proof.NewVerifier(history.Network).Verify(five)
+	known.Check(t, err == nil, "with %d votes: %v", len(five.Votes), err)
+	if err != nil && (!errors.Is(err, proof.ErrNeedsRefresh) || errors.Is(err, proof.ErrInvalid)) {
+		t.Errorf("a true proof is called false: %v", err)
 	}
 }

@@ -54,7 +54,7 @@ Before that, 20 runs on 9d7c5bc4, ce8c9a4d, dec58b5a and 1369d0cd broke no rule,
 
 **A gateway that was cut off held marked spends,** if the network had no sites. Their clients waited 13 s, until the links came back, though the spends had been certified and two other gateways were well. No rule covers that; it showed among the waits. 25f0f8e5 fixed it, and the longest wait in that fault then fell to 6 or 7 s.
 
-**A shard that is catching up can call a dead spend *too late*.** That happened once, in *asleep*, 2 s after the shard woke from a freeze of 38 s. A leader sets deadlines by the newest round that it has heard of, but proves an expiry only from a round that it has applied. So a spend whose last round lies between the two is refused, where the manual promises *expired* with a proof. The refusal is true, since that signature can never be certified. It is a known issue, and `TestOpenAShardThatIsCatchingUpCallsNoDeadSpendTooLate` shows it.
+**A shard that is catching up can call a dead spend *too late*.** That happened once, in *asleep*, 2 s after the shard woke from a freeze of 38 s. A leader sets deadlines by the newest round that it has heard of, but proves an expiry only from a round that it has applied. So a spend whose last round lies between the two is refused, where the manual promises *expired* with a proof. The refusal is true, since that signature can never be certified. It is a known issue, and it has [since been fixed](../bugs/too-late-in-place-of-a-proof.md).
 
 The other two broken rules:
 

@@ -34,9 +34,11 @@ func (a *Admitter) admit(spends []spend) {
 			s.unspent = nil
 			stale = append(stale, *s)
 		case pending && !first.batch.decided:
-			a.join(first, s, out, &refused)
+			a.join(first, s, out)
 			joined = true
 		case s.id[0] > a.last || !born:
+			out.Add(s.Origin, wire.Again, nil)
+		case s.raw.LastRound() <= a.cfg.Newest(): // it is dead or bound, and gets the proof once that round is applied
 			out.Add(s.Origin, wire.Again, nil)
 		// So every spend in an entry lives as long as the entry, and replay need not look at last rounds.
 		case s.raw.LastRound() < b.Deadline:
@@ -140,16 +142,12 @@ func (a *Admitter) inTime(b *batch) bool {
 
 // join makes a spend wait for the one that is first for its state. A duplicate
 // shares its fate. A rival gets the proof that it lost, or is sent round again
-// if the first expires. The same payment with too near a last round waits as a rival
-// does: it can be promised no such deadline, and a refusal would deny that it is logged.
-func (a *Admitter) join(first slot, s *spend, out *answer.Replies, refused *refusals) {
+// if the first expires. A spend with too near a last round waits as a rival does, whatever
+// its payload: it can be promised no such deadline, and a refusal would withhold the proof.
+func (a *Admitter) join(first slot, s *spend, out *answer.Replies) {
 	b := first.batch
 	samePayload := b.Leaves[first.index].Payload == s.raw.Payload()
 	late := s.raw.LastRound() < b.Deadline // so it is not the signature that was logged
-	if late && !samePayload {
-		refused.add(s, wire.TooLate)
-		return
-	}
 	switch {
 	case a.waiters >= flow.MaxWaiters:
 		out.Add(s.Origin, wire.Unknown, nil)
