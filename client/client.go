@@ -90,8 +90,8 @@ type Options struct {
 	// AwaitTurn waits for one, and so does a single spend that finds no room, if its timeout allows.
 	OnWait func(expected time.Duration)
 	// Sent is the wallet's record of what it has sent, such as Folder("wallet/sent"). It vouches for the keys
-	// given to [NoteNewKey]. A spend is Refused only if it shows no earlier send of the state, and the spend never left,
-	// a busy gateway turned it away, or its shard says that it is not logged. Without that or NewSpends, only a forgery is Refused, and only a last round makes
+	// given to [NoteNewKey]. A spend is Refused only if it shows no earlier send of the state, and its shard says
+	// that it is not logged. Without that or NewSpends, only a forgery is Refused, and only a last round makes
 	// a spend Expired. Any other refusal or expiry comes as Unknown.
 	// A spend that the record fails to take, or does not within Timeout, is not sent, and is Unknown.
 	Sent Sent

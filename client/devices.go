@@ -151,23 +151,26 @@ func (d *Devices) SpendSigned(ctx context.Context, token string, spend proof.Sig
 	return c.SpendSigned(ctx, spend)
 }
 
-// SpendInTurn does as an app should in a sale: Client.AwaitTurn and then SpendSigned, again while that is refused
-// as Overloaded or Unreachable and patience lasts. It calls onTurn, if set, before each spend. If no turn ever comes, the spend is Refused, as no client has been given it.
+// SpendInTurn does as an app should in a sale: Client.AwaitTurn and then SpendSigned, again while that has the Refusal
+// Overloaded or Unreachable and patience lasts. It calls onTurn, if set, before each spend. If no turn ever comes, the spend is Refused, as no client has been given it.
 func (d *Devices) SpendInTurn(ctx context.Context, token string, spend proof.SignedSpend, patience time.Duration, onTurn func()) (Result, error) {
 	c := d.newDevice(token)
 	defer c.closeDevice()
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for {
+	for soFar := Refused; ; {
 		if err := c.AwaitTurn(waiting); err != nil {
-			return Result{Outcome: Refused, Refusal: Overloaded, StateID: spend.StateID(), Reason: err.Error()}, nil //nolint:nilerr // a refusal is an outcome
+			return Result{Outcome: soFar, Refusal: Overloaded, StateID: spend.StateID(), Reason: err.Error()}, nil //nolint:nilerr // a refusal is an outcome
 		}
 		if onTurn != nil {
 			onTurn()
 		}
 		result, err := c.SpendSigned(ctx, spend)
-		if result.Outcome != Refused || result.Refusal != Overloaded && result.Refusal != Unreachable || !pause(waiting, time.Second) {
+		if err != nil || result.Refusal != Overloaded && result.Refusal != Unreachable || !pause(waiting, time.Second) {
 			return result, err
+		}
+		if result.Outcome == Unknown {
+			soFar = Unknown
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -18,7 +19,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Folder is a [Sent] and a [Rounds] in a folder, which it makes when it first writes. The processes
+// Folder is a [SentLister] and a [Rounds] in a folder, which it makes when it first writes. The processes
 // of one machine may share it, with the TypeScript SDK too. It grows by 83 bytes for each spend.
 //
 // Entries are lines in 16 files that are only appended to. So a batch of any size costs at most
@@ -102,27 +103,44 @@ func appendTo(path string, text []byte, durable bool) error {
 }
 
 // openCalls has, by the digits of a state, whether each of its calls is still there.
-type openCalls map[string]map[string]bool
+type openCalls map[string]map[uint64]bool
 
-// Has implements Sent.
-func (f Folder) Has(states []proof.Hash) ([]bool, error) {
+// Entries implements SentLister. It leaves out the marks of a full disk, which are never removed.
+func (f Folder) Entries(states []proof.Hash) ([]Send, error) {
 	calls, read := openCalls{}, [folderFiles]bool{}
 	for _, state := range states {
-		calls[state.String()] = map[string]bool{}
+		calls[state.String()] = map[uint64]bool{}
 	}
-	found := make([]bool, len(states))
-	for i, state := range states {
+	var entries []Send
+	for _, state := range states {
 		if file := fileOf(state); !read[file] {
 			read[file] = true
 			if err := calls.readFile(f.path(file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err
 			}
 		}
-		for _, open := range calls[state.String()] {
-			found[i] = found[i] || open
+		for call, open := range calls[state.String()] {
+			if open {
+				entries = append(entries, Send{state, call})
+			}
 		}
-		if !found[i] {
-			var err error
+	}
+	return entries, nil
+}
+
+// Has implements Sent.
+func (f Folder) Has(states []proof.Hash) ([]bool, error) {
+	entries, err := f.Entries(states)
+	if err != nil {
+		return nil, err
+	}
+	named := map[proof.Hash]bool{}
+	for _, entry := range entries {
+		named[entry.State] = true
+	}
+	found := make([]bool, len(states))
+	for i, state := range states {
+		if found[i] = named[state]; !found[i] {
 			if found[i], err = f.isMarked(state); err != nil {
 				return nil, err
 			}
@@ -162,10 +180,9 @@ func (c openCalls) readLines(text []byte) (rest []byte) {
 			return text
 		}
 		if calls := c[string(text[2:2+stateDigits])]; calls != nil {
-			call := text[lineSize-callDigits : lineSize]
-			_, seen := calls[string(call)]
-			if _, err := hex.AppendDecode(nil, call); err == nil && (text[1] == '-' || text[1] == '+' && !seen) {
-				calls[string(call)] = text[1] == '+'
+			call, err := strconv.ParseUint(string(text[lineSize-callDigits:lineSize]), 16, 64)
+			if _, seen := calls[call]; err == nil && (text[1] == '-' || text[1] == '+' && !seen) {
+				calls[call] = text[1] == '+'
 			}
 		}
 		text = text[1:]

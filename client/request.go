@@ -40,7 +40,6 @@ type request struct {
 	// notLogged is whether it still held at the end.
 	notLoggedUntil time.Time
 	notLogged      bool
-	gatewayBusy    bool // the latest refusal was a busy gateway's own
 	// lapsedIn is the round of the expiry that it is Confirming.
 	lapsedIn *round
 	// suspected is set from CheckRounds until the next try is sent.
@@ -176,11 +175,12 @@ func (r *request) refused(f *pb.Failure) machine.Event {
 	if f.Refusal < 0 || f.Refusal > pb.Refusal(TooLate) {
 		r.refusal = pb.Refusal(otherRefusal)
 	}
-	r.notLoggedUntil, r.gatewayBusy = time.Time{}, f.GatewayBusy && Refusal(r.refusal) == Overloaded
+	r.notLoggedUntil = time.Time{}
 	if f.NotLogged {
 		r.notLoggedUntil = time.Now().Add(notLoggedFor)
 	}
-	return machine.Event{Kind: machine.Refused, Refusal: r.refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: r.gatewayBusy}
+	busy := f.GatewayBusy && Refusal(r.refusal) == Overloaded
+	return machine.Event{Kind: machine.Refused, Refusal: r.refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: busy}
 }
 
 // failed notes a try that may have been sent, and got no usable answer.
@@ -208,6 +208,9 @@ func (r *request) conclude(result *Result) {
 	switch end.Outcome {
 	case machine.WithAnswer:
 		result.Revived = r.Lapsed() && r.deadline != 0 && result.Round > r.deadline
+		if result.Dead { // so is each of its tries, wherever that is
+			r.Ending.Clean, r.Ending.Stray = true, end.Outlasted
+		}
 		return
 	case machine.AsAccepted:
 		*result = r.result(Accepted)
@@ -233,7 +236,9 @@ func (r *request) conclude(result *Result) {
 	switch {
 	case end.Outcome == machine.AsRefused && r.lookup:
 		result.Outcome = Refused
-	case end.Refusal == 0 && (end.Outcome == machine.AsRefused || end.Outcome == machine.AsSentBefore):
+	case end.Refusal == 0 && end.Outcome == machine.AsRefused:
+		result.Refusal, result.Reason = Unreachable, r.why
+	case end.Refusal == 0 && end.Outcome == machine.AsSentBefore:
 		result.Reason = r.why
 	case end.Outcome == machine.AsRefused:
 		r.notLogged = time.Now().Before(r.notLoggedUntil)

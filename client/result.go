@@ -45,7 +45,7 @@ const (
 	Unauthorized = Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED) // a valid access token is needed
 	RateLimited  = Refusal(pb.Refusal_REFUSAL_RATE_LIMITED) // over the caller's rate or quota
 	TooLate      = Refusal(pb.Refusal_REFUSAL_TOO_LATE)     // its last round is under ten rounds away
-	// Unreachable is the client's own: it reached no gateway, so the spend never left.
+	// Unreachable is the client's own: it reached no gateway, so this request never left.
 	Unreachable = TooLate + 1
 	// otherRefusal stands for any that a gateway gives and this client does not know.
 	otherRefusal = Unreachable + 1
@@ -89,8 +89,8 @@ type Result struct {
 	// Unproven marks an Unknown whose gateway says that the spend missed its deadline, but cannot
 	// prove it, as while the shard is down, or of which another try may yet be logged. Only the latter has a Proof. Send the spend again.
 	Unproven bool
-	// Dead marks an Expired whose proof is from the spend's last round or later.
-	// This signature can never be certified, and the proof shows that to anyone.
+	// Dead says that the proof is from the spend's last round or later. This signature can never be certified, and the
+	// proof shows that to anyone. The outcome is Expired, or Unknown if the wallet may have sent another signature.
 	Dead bool
 	// Revived marks a Certified or Conflict that came after a proof that the spend had missed its deadline.
 	// Another try got the state spent before that expiry could be confirmed.

@@ -134,3 +134,56 @@ func TestARecordVouchesOnlyForAKeyWhoseWholeLifeItHasSeen(t *testing.T) {
 		w.want(start(client.Options{Sent: client.Folder(backup + "/moved"), Timeout: time.Second}).spend(w.SpendIn(0, 127, "another")), client.Refused, client.NoQuorum)
 	})
 }
+
+// unlisted is a store of the caller's own, with only the calls that it must have.
+type unlisted struct{ client.Sent }
+
+func TestALastRoundBarsOnlyItsOwnSignature(t *testing.T) {
+	const last = 15 // the deadline is 12
+	for name, c := range map[string]struct {
+		record    string
+		lostRound uint64 // the last round of the try that is lost
+		dead      bool   // the second signature is sent only after its last round
+		want      client.Outcome
+	}{
+		"a lost try with none":              {"folder", 0, true, client.Unknown},
+		"a lost try with a later one":       {"folder", 60, true, client.Unknown},
+		"a lost try with none, while near":  {"folder", 0, false, client.Unknown},
+		"a lost try of it, while near":      {"folder", last, false, client.Unknown},
+		"a lost try of the same signature":  {"folder", last, true, client.Expired},
+		"a record that did not see the key": {"young", 0, true, client.Unknown},
+		"the same signature in that record": {"young", last, true, client.Expired},
+		"a record that cannot list":         {"own", 0, true, client.Unknown},
+		"no record":                         {"", 0, true, client.Unknown},
+		"the same signature and no record":  {"", last, true, client.Expired},
+	} {
+		bubble.Run(t, name, func(t *testing.T) {
+			w, arrive := newWorld(t, client.Options{}), make(chan struct{})
+			w.stall()
+			o := client.Options{Gateways: w.Public().Gateways[:1], Dial: w.losingFirst(arrive), Timeout: time.Minute}
+			o.Sent = map[string]client.Sent{"folder": vouching(t), "young": client.Folder(t.TempDir()), "own": unlisted{vouching(t)}}[c.record]
+			sign := func(lastRound uint64) proof.SignedSpend {
+				return chaintest.Sign(w.Public().ID, chaintest.Key("owner"), proof.Hash{1}, proof.Hash{2}, lastRound)
+			}
+			wallet := w.startWallet(o, false)
+			ctx, cancel := context.WithTimeout(t.Context(), 150*time.Millisecond)
+			defer cancel()
+			w.want(surely(wallet.SpendSigned(ctx, sign(c.lostRound))), client.Unknown, 0)
+			if o.Sent != nil { // so that only the record can tell
+				wallet = w.startWallet(o, false)
+			}
+			if c.dead {
+				time.Sleep(last * time.Second)
+			}
+			if r := surely(wallet.SpendSigned(t.Context(), sign(last))); r.Outcome != c.want || r.Dead != c.dead || r.Unproven != (c.want == client.Unknown) {
+				t.Errorf("the spend is %v, dead %v (%s)", r.Outcome, r.Dead, r.Reason)
+			}
+			if c.lostRound == 60 { // once each signature is proved dead, none is left
+				time.Sleep(time.Minute)
+				w.want(surely(wallet.SpendSigned(t.Context(), sign(60))), client.Expired, 0)
+			}
+			close(arrive)
+			time.Sleep(2 * time.Second)
+		})
+	}
+}

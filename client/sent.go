@@ -1,11 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,13 +16,13 @@ import (
 
 // No node can rule out that an earlier request for a spend is still on its way, or lies in a log
 // that it cannot see. The wallet can: it knows what it has sent. So no request is sent until its entry is
-// written, and it removes that entry only if nothing that it sent can be certified. No request
-// touches an entry of another process, so processes that share a record need no lock.
+// written, and it removes that entry only if nothing that it sent can be certified. It touches another's
+// entry only with a proof that that is dead, so processes that share a record need no lock.
 
 // Send is one request's entry in a Sent record.
 type Send struct {
 	State proof.Hash
-	Call  uint64 // random, to tell it from other requests for the state
+	Call  uint64 // tells it from other requests for the state
 }
 
 // Sent is a wallet's durable record of the spends that may get certified. [Folder] is one.
@@ -33,6 +34,51 @@ type Sent interface {
 	Remove([]Send) error
 	// Has reports, for each state, whether any entry names it, whoever added that.
 	Has([]proof.Hash) ([]bool, error)
+}
+
+// SentLister is a Sent that also shows its entries, as [Folder] does. Only then can a client tell that a
+// lost send had the last round that has now passed. With any other Sent, that spend stays Unknown, though Dead.
+type SentLister interface {
+	Sent
+	// Entries returns every entry that names one of the states.
+	Entries([]proof.Hash) ([]Send, error)
+}
+
+// newCall draws a request's Call. Its upper half is the spend's last round, if it has one that fits.
+// Any other Call, an earlier release's too, is all random, and so names no given round.
+func newCall(lastRound uint64) uint64 {
+	if lastRound == 0 || lastRound > math.MaxUint32 {
+		return rand.Uint64()
+	}
+	return lastRound<<32 | uint64(rand.Uint32())
+}
+
+// question asks a record for other sends of a spend's state, and for its key's birth.
+type question struct {
+	spend proof.SignedSpend
+	dead  bool // the state was proved unspent at the spend's last round
+}
+
+// removeDead removes the entries whose last round has been proved to have passed, whoever added them.
+func removeDead(store Sent, asked []question) error {
+	lister, lists := store.(SentLister)
+	var states []proof.Hash
+	dead := map[Send]bool{}
+	for _, q := range asked {
+		if q.dead {
+			states = append(states, q.spend.StateID())
+			dead[Send{q.spend.StateID(), q.spend.LastRound}] = true
+		}
+	}
+	if !lists || len(states) == 0 {
+		return nil
+	}
+	entries, err := lister.Entries(states)
+	entries = slices.DeleteFunc(entries, func(e Send) bool { return !dead[Send{e.State, e.Call >> 32}] })
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	return store.Remove(entries)
 }
 
 // recordWait is how long a request waits for a store, unless it cannot be sent without.
@@ -70,13 +116,16 @@ func newRecord(store Sent, timeout time.Duration) *record {
 		if err := store.Remove(b.sends); err != nil || len(b.asked) == 0 {
 			return nil, err
 		}
+		if err := removeDead(store, b.asked); err != nil {
+			return nil, err
+		}
 		origin, err := originOf(store, false)
 		if err != nil {
 			return nil, err
 		}
 		states := make([]proof.Hash, 0, 2*len(b.asked))
-		for _, spend := range b.asked {
-			states = append(states, spend.StateID(), birthOf(origin, spend.Owner))
+		for _, q := range b.asked {
+			states = append(states, q.spend.StateID(), birthOf(origin, q.spend.Owner))
 		}
 		found, err := store.Has(states)
 		if err == nil && len(found) != len(states) {
@@ -118,7 +167,7 @@ func (c storeCalls) make(call func() error) error {
 // batch is the entries of one write. found and err may be read once done is closed.
 type batch struct {
 	sends []Send
-	asked []proof.SignedSpend
+	asked []question
 	done  chan struct{}
 	found []bool // for each of asked: whether its state has an entry, and whether its key's birth has
 	err   error
@@ -136,7 +185,7 @@ type lane struct {
 }
 
 // join puts an entry in the next batch. If ask is not nil, it also returns its place in that batch's asked.
-func (l *lane) join(send Send, ask *proof.SignedSpend) (b *batch, place int) {
+func (l *lane) join(send Send, ask *question) (b *batch, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.next == nil {
@@ -183,7 +232,7 @@ func (l *lane) writeInTime(b *batch) ([]bool, error) {
 // enter adds a spend's entry, if the client has a record. The caller sends only if awaitEntries then succeeds.
 func (s *shared) enter(r *request) {
 	if s.record != nil && !r.lookup {
-		r.call = rand.Uint64()
+		r.call = newCall(r.spend.LastRound)
 		r.entered, _ = s.record.adds.join(Send{r.id, r.call}, nil)
 	}
 }
@@ -213,54 +262,6 @@ func (r *request) withhold(why error) Result {
 	return Result{StateID: r.id, Reason: "it was not sent, as " + printable(why.Error())}
 }
 
-// owesRecord reports whether a request that has ended has anything to write, so that settle may block.
-func (r *request) owesRecord() bool { return r.entered != nil && r.Ending.Clean }
-
-// settle brings the record up to date with a request that has ended, and decides whether its refusal or its expiry stands.
-func (s *shared) settle(r *request, result *Result) {
-	switch refused := r.Ending.Outcome == machine.AsRefused && !r.lookup; {
-	case refused && Refusal(r.Ending.Refusal) == Invalid:
-		_ = s.leave(r, false)
-		result.Outcome = Refused // judge has checked that it is forged
-	case refused && !s.options.NewSpends && !r.notLogged && !r.keptOut():
-		_ = s.leave(r, false)
-		result.Reason += " (this request logged nothing, but an earlier one for the same spend may have)"
-	case refused:
-		if err := s.leave(r, true); err != nil {
-			result.Reason += fmt.Sprintf(" (this request logged nothing, but an earlier one may have: %s)", printable(err.Error()))
-		} else {
-			result.Outcome, result.Refusal = Refused, cmp.Or(result.Refusal, Unreachable)
-		}
-	case result.Outcome == Expired:
-		s.settleExpiry(r, result)
-	case r.Ending.Outcome == machine.AsAccepted && r.entered != nil && !r.Ending.Stray:
-		s.record.noteAccepted(Send{r.id, r.call})
-	default:
-		_ = s.leave(r, false)
-	}
-}
-
-// keptOut reports whether a refused spend never left, or a busy gateway turned it away. No shard
-// can be asked about it then, so the record alone says whether it was sent before.
-func (r *request) keptOut() bool { return r.Ending.Refusal == 0 || !r.sent || r.gatewayBusy }
-
-// settleExpiry leaves a result Expired only if no try can still get the spend logged. Either its last
-// round rules that out, or every try that the wallet has made of it is accounted for.
-func (s *shared) settleExpiry(r *request, result *Result) {
-	final := result.Dead || r.spend.LastRound != 0 && r.spend.LastRound < r.deadline+deadlineRounds
-	if r.owesRecord() && !r.Ending.Stray {
-		s.record.removeAccepted(r.id)
-	}
-	err := s.leave(r, !final && !r.Ending.Stray)
-	if r.Ending.Stray {
-		err = errors.New("one went unanswered, or is under way")
-	}
-	if !final && err != nil {
-		result.Outcome, result.Unproven = Unknown, true
-		result.Reason = "it missed its deadline, but another try may yet get it logged, as " + printable(err.Error()) + "; send it again"
-	}
-}
-
 func (rec *record) noteAccepted(entry Send) {
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
@@ -280,34 +281,6 @@ func (rec *record) removeAccepted(state proof.Hash) {
 }
 
 func cannotKeep(err error) error { return fmt.Errorf("the record of sends cannot be kept: %w", err) }
-
-// leave removes the entry of a request that ended clean. If asked, it then returns nil only if the wallet has sent the state by no other.
-func (s *shared) leave(r *request, ask bool) error {
-	switch {
-	case !r.owesRecord() && (!ask || s.record == nil && s.options.NewSpends):
-		return nil
-	case !r.owesRecord():
-		return errors.New("the wallet keeps no record of what it has sent")
-	case !await(context.Background(), r.entered.done, min(recordWait, time.Until(r.endBy))): // it was cancelled meanwhile
-		return cannotKeep(errStoreHangs)
-	}
-	var about *proof.SignedSpend
-	if ask {
-		about = &r.spend
-	}
-	b, place := s.record.removes.join(Send{r.id, r.call}, about)
-	switch {
-	case !await(context.Background(), b.done, time.Until(r.endBy)):
-		return cannotKeep(errStoreHangs)
-	case b.err != nil:
-		return cannotKeep(b.err)
-	case ask && b.found[2*place]:
-		return errors.New("the wallet's record has an earlier one for this state")
-	case ask && !b.found[2*place+1] && !s.options.NewSpends:
-		return errors.New("the wallet's record has not seen this key's whole life")
-	}
-	return nil
-}
 
 // flush gives a moment to the removals that their requests had no time left to wait for.
 func (rec *record) flush() {

@@ -241,7 +241,7 @@ func TestASpendThatNeverLeftOrWasForgedLeavesNoEntry(t *testing.T) {
 		w.Stop(0)
 		w.Stop(1)
 		time.Sleep(time.Second)
-		w.want(c.spend(spend), client.Refused, client.Unreachable)
+		w.want(c.spend(spend), client.Unknown, client.Unreachable)
 		w.restartGateways()
 		w.refuse(wire.Full)
 		w.want(start(o).spend(spend), client.Refused, client.Full)
@@ -260,3 +260,16 @@ func TestNewSpendsAreNotRefusedBesideARecordThatCannotBeRead(t *testing.T) {
 type unreadable struct{ client.Folder }
 
 func (unreadable) Has([]proof.Hash) ([]bool, error) { return nil, errors.New("a bad sector") }
+
+func TestARecordAloneRefusesNoSpendThatAnotherDeviceHadCertified(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		spend := w.Spend("voucher", "bob")
+		phone := start(client.Options{Sent: vouching(t)})
+		time.AfterFunc(moment, w.Certify)
+		w.want(start(client.Options{Sent: client.Folder(t.TempDir())}).spend(spend), client.Certified, 0)
+		w.Stop(0)
+		w.Stop(1)
+		time.Sleep(time.Second)
+		w.want(phone.spend(spend), client.Unknown, client.Unreachable)
+	})
+}

@@ -48,7 +48,7 @@ type turn struct {
 
 // AwaitTurn waits in a gateway's line, and returns once there is room for the client's next spend. Call it just before
 // a spend that can wait, as in a sale, and then sign and send that at once. With no line it takes a round trip.
-// If that spend is still refused as Overloaded or Unreachable, call it again: the client has kept its place.
+// If that spend still has the Refusal Overloaded or Unreachable, call it again: the client has kept its place.
 //
 // It tells Options.OnWait how long the wait should be. If that is beyond the context's deadline, it returns a
 // [*NoTurnError] at once. It sends nothing about any state, so giving up leaves nothing in doubt.

@@ -57,12 +57,12 @@ func (g refuser) client(t *testing.T, s *story, timeout time.Duration) *Client {
 }
 
 func TestSilenceAfterATurnLeavesTheEarlierRefusalAsItWas(t *testing.T) {
-	for gatewayBusy, want := range map[bool]Outcome{true: Refused, false: Unknown} {
+	for _, gatewayBusy := range []bool{true, false} {
 		bubble.Test(t, func(t *testing.T) {
 			s, why := newStory(), &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: gatewayBusy}
 			r, _ := refuser{why: why, vanishes: true}.client(t, s, 2*time.Minute).Spend(t.Context(), s.mine)
-			if r.Outcome != want || r.Refusal != Overloaded || r.HeldBack {
-				t.Errorf("got %v, %v (%s); want %v", r.Outcome, r.Refusal, r.Reason, want)
+			if r.Outcome != Unknown || r.Refusal != Overloaded || r.HeldBack {
+				t.Errorf("got %v, %v (%s)", r.Outcome, r.Refusal, r.Reason)
 			}
 		})
 	}
@@ -72,7 +72,7 @@ func TestNoGatewayKeepsASpendInLinePastItsTimeout(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s, why := newStory(), &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: true, RetryAfterMs: 1 << 30}
 		c, began := refuser{why: why}.client(t, s, 2*time.Minute), time.Now()
-		if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != Refused || time.Since(began) > 2*time.Minute {
+		if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != Unknown || r.Refusal != Overloaded || time.Since(began) > 2*time.Minute {
 			t.Errorf("got %v after %v", r.Outcome, time.Since(began))
 		}
 	})

@@ -67,7 +67,7 @@ func reason(r client.Result) string {
 		return r.Refusal.String()
 	case r.Outcome == client.Conflict:
 		return "the state is bound to another payload"
-	case r.Dead:
+	case r.Dead && r.Outcome == client.Expired:
 		return "the state was unspent after the spend's last round, so this signature is dead for good"
 	case r.Outcome == client.Expired:
 		return fmt.Sprintf("round %d was certified without it", r.Deadline)

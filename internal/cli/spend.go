@@ -36,14 +36,13 @@ With --last-round N, no round after N can certify the spend, and it is taken onl
 while N is at least ten rounds away. Run it again once N has passed: if the spend
 was not certified, --out then gets the proof that it is dead for good.
 
-"Refused" means that the spend is neither logged nor certified. That takes a record that
-shows no earlier send of the state. It takes the shard's word too, unless the spend never
-left or a busy gateway turned it away. "Expired" also takes the record, unless a last
-round bars every later try. The record is the folder KEY.sent, or --record, and vouches
+"Refused" means that the spend is neither logged nor certified. That takes the shard's word,
+and a record that shows no earlier send of the state. "Expired" takes a record that shows no
+send which can still be logged. The record is the folder KEY.sent, or --record, and vouches
 only if keygen began it. For a key that is older than its record, or was restored or
-copied, both come as "unknown", unless you say --new. If you give out a copy of the key,
-delete KEY.sent/origin: the record cannot know what that copy sends. A spend that its
-record cannot take is not sent.
+copied, both come as "unknown", unless you say --new or a last round bars every later try.
+If you give out a copy of the key, delete KEY.sent/origin: the record cannot know what that
+copy sends. A spend that its record cannot take is not sent.
 
 The record also has the newest round seen. Nothing is sent until that has been read.
 A network that has gone back since is reported to its certifiers, and gives an error

@@ -1,12 +1,16 @@
 package main
 
-// These bugs bring back the seventh release's wrong answers, where no other file does.
+// These bugs bring back earlier releases' wrong answers, where no other file does.
 func init() {
 	bugs = append(bugs,
 		plant("wrong-unread-round-is-no-round", "client/saved.go", `errors.Is(err, fs.ErrNotExist) || err == nil && text == nil`, `errors.Is(err, fs.ErrNotExist) || text == nil`).
 			by("client", "TestNothingIsSentOrSavedUntilTheSavedRoundHasBeenRead"),
 		plant("wrong-lost-try-is-forgotten", "internal/client/machine/request.go", `r.stray = true`, `r.stray = false`).
 			by("client", "TestATryThatWasLostWithItsConnectionRevivesNoExpiredSpend"),
+		plant("wrong-last-round-bars-every-signature", "client/settle.go", `barred && errors.Is(err, errUnvouched)`, `barred`).
+			by("client", "TestALastRoundBarsOnlyItsOwnSignature"),
+		plant("wrong-record-alone-refuses", "client/settle.go", `&& !r.notLogged:`, `&& !r.notLogged && r.sent:`).
+			by("client", "TestARecordAloneRefusesNoSpendThatAnotherDeviceHadCertified"),
 		plant("wrong-copied-record-vouches", "client/birth.go", `owner.String() + " " + origin)`, `owner.String() + " " + origin[:0])`).
 			by("client", "TestARecordVouchesOnlyForAKeyWhoseWholeLifeItHasSeen"),
 		plant("wrong-short-sync-forgets-what-it-proved", "voucher/inquiry.go", `if !q.cache.known.isOpen(l.id, d.last) {`, `if false {`).

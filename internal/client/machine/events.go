@@ -166,4 +166,6 @@ type Ending struct {
 	Clean bool
 	// Stray says that a try is unaccounted for, and may yet get the spend logged. After an expiry, it covers the client's other requests too.
 	Stray bool
+	// Outlasted says, after an expiry, that another of the client's requests may get the state spent after this one's last round.
+	Outlasted bool
 }

@@ -297,6 +297,7 @@ func (r *Request) finish(outcome Outcome, left legacy) {
 		outcome = AsSentBefore
 	}
 	r.Ending = Ending{Outcome: outcome, Clean: (outcome != WithAnswer || left.expired) && !left.maybeLogged, Stray: r.stray || others}
+	r.Ending.Outlasted = left.expired && r.client.Sent.outlasts(&r.ask)
 	if outcome != WithAnswer && outcome != AsAccepted {
 		r.Ending.Refusal, r.Ending.RetryAfter = r.refusal, r.retryAfter
 	}

@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -31,7 +33,8 @@ const (
 
 type sentPart struct {
 	mu sync.Mutex
-	// underWay counts the requests for each state, by shortID, and for each spend, by fingerprint.
+	// underWay counts the requests for each state, by shortID, for each spend, by fingerprint,
+	// and for each of its last rounds, by signature.
 	underWay map[uint64]int32
 	// queues has those of them, and the lookups, that wait to be sent, by shortID.
 	queues map[uint64]queue
@@ -52,7 +55,8 @@ type unsettledState struct {
 	deadline uint64 // the latest that was promised, or zero
 	spend    uint64 // the fingerprint of the first spend that was left so
 	several  bool   // a rival of it was too
-	stray    bool   // some try is unaccounted for
+	// strayUntil is the latest round that may certify a try which is unaccounted for, or zero if there is none.
+	strayUntil uint64
 }
 
 func (s *Sent) lock(id proof.Hash) *sentPart {
@@ -127,7 +131,11 @@ func (s *Sent) end(ask *Ask, left legacy) (others bool) {
 }
 
 func (p *sentPart) count(ask *Ask, change int32) {
-	for _, key := range [...]uint64{shortID(ask.ID), fingerprint(ask.ID, ask.Payload)} {
+	keys := []uint64{shortID(ask.ID), fingerprint(ask.ID, ask.Payload), signature(ask)}
+	if ask.LastRound == 0 {
+		keys = keys[:2]
+	}
+	for _, key := range keys {
 		if n := p.underWay[key] + change; n > 0 {
 			p.underWay[key] = n
 		} else {
@@ -146,7 +154,16 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 // mayOutlive reports whether another request for the state may get a spend certified after this deadline.
 func (p *sentPart) mayOutlive(ask *Ask, deadline uint64) bool {
 	state := p.unsettled[ask.ID]
-	return state.stray || state.deadline > deadline || p.isSpilled(ask.ID) || p.underWay[fingerprint(ask.ID, ask.Payload)] > 0
+	return state.strayUntil != 0 || state.deadline > deadline || p.isSpilled(ask.ID) || p.underWay[fingerprint(ask.ID, ask.Payload)] > 0
+}
+
+// outlasts reports whether a request with a later last round than this one's, or with none, may get the state spent.
+func (s *Sent) outlasts(ask *Ask) bool {
+	part := s.lock(ask.ID)
+	defer part.mu.Unlock()
+	state := part.unsettled[ask.ID]
+	return max(state.strayUntil, state.deadline) > ask.LastRound || part.isSpilled(ask.ID) ||
+		part.underWay[fingerprint(ask.ID, ask.Payload)] > part.underWay[signature(ask)]
 }
 
 func (p *sentPart) isSpilled(id proof.Hash) bool {
@@ -170,7 +187,10 @@ func (p *sentPart) keepUnsettled(ask *Ask, left legacy) {
 	if !known {
 		state = unsettledState{spend: spend}
 	}
-	state.deadline, state.stray = max(state.deadline, left.deadline), state.stray || left.stray
+	state.deadline = max(state.deadline, left.deadline)
+	if left.stray {
+		state.strayUntil = max(state.strayUntil, cmp.Or(ask.LastRound, math.MaxUint64))
+	}
 	state.several = state.several || state.spend != spend
 	p.unsettled[ask.ID] = state
 }
@@ -201,6 +221,9 @@ func spilledBit(id proof.Hash) (index uint16, bit byte) {
 	place := binary.BigEndian.Uint16(id[8:]) % spilledBits
 	return place / 8, 1 << (place % 8)
 }
+
+// signature tells apart the last rounds that one spend was signed with.
+func signature(ask *Ask) uint64 { return fingerprint(ask.ID, ask.Payload) + ask.LastRound }
 
 // fingerprint tells a spend from its rivals, which a refusal does speak for.
 func fingerprint(id, payload proof.Hash) uint64 {

@@ -159,7 +159,7 @@ func (a *air) client(o client.Options) *client.Client {
 		o.Token = "any"
 	}
 	if o.Sent == nil {
-		o.Sent = new(memoryRecord)
+		o.Sent, o.NewSpends = new(memoryRecord), true // so that a spend which was turned away is told from one in doubt
 		spend := a.Spend("any", "any")
 		_ = client.NoteNewKey(o.Sent, spend.Signed().Owner) // memory does not fail
 	}

@@ -76,7 +76,7 @@ func TestALineThatIsTooLongIsLeftAtOnce(t *testing.T) {
 		if tooLong, ok := errors.AsType[*client.NoTurnError](c.AwaitTurn(ctx)); !ok || tooLong.Expected != time.Minute {
 			t.Errorf("got %v", tooLong)
 		}
-		result, _ := a.spend(c, 1, client.Refused) // by its record alone
+		result, _ := a.spend(c, 1, client.Refused)
 		if result.Refusal != client.Overloaded || time.Since(began) > 2*roundTrip || len(a.seen(datagram.Knock)) > 1 {
 			t.Errorf("got %v after %v", result.Refusal, time.Since(began))
 		}
@@ -139,8 +139,7 @@ func TestASpendThatMayHaveArrivedIsNeverRefusedForALine(t *testing.T) {
 			}
 			return reply, left && f.Kind != datagram.Request
 		})
-		o := client.Options{Calls: client.Datagrams, Timeout: 2 * time.Minute, Sent: new(memoryRecord)}
-		_ = client.NoteNewKey(o.Sent, new(a.Spend(1, "payload")).Signed().Owner) // memory does not fail
+		o := client.Options{Calls: client.Datagrams, Timeout: 2 * time.Minute, Sent: new(memoryRecord), NewSpends: true}
 		a.spend(a.client(o), 1, client.Unknown)
 		a.setLoss(func(packet) bool { return true })
 		a.spend(a.client(o), 1, client.Unknown) // though this one never leaves

@@ -272,9 +272,8 @@ class Scan {
       // The client's own timeout may be shorter than certification.
       const left = Math.floor(until - performance.now());
       const unanswered =
-        result.outcome === "refused"
-          ? result.refusal === "unreachable"
-          : result.outcome === "unknown" && !result.refusal;
+        (result.outcome === "refused" || result.outcome === "unknown") &&
+        (result.refusal ?? "unreachable") === "unreachable";
       const again = unanswered && left > 0 && !cancelled.signal.aborted;
       return again ? await send(left) : result;
     } finally {

@@ -45,16 +45,22 @@ export function sentInFolder(path: string): Sent & RoundStore {
     if (sign === "+") await syncFolder(folder);
   }
 
+  /** It leaves out the marks of a full disk, which are never removed. */
+  async function list(stateIds: readonly Hash[]): Promise<SentEntry[]> {
+    const found: SentEntry[][] = [];
+    for (const [name, wanted] of byFile(stateIds, (stateId) => stateId)) {
+      const handle = await open(join(folder, name)).catch(unless("ENOENT"));
+      if (handle) found.push(await remainingIn(handle, new Set(wanted)).finally(() => handle.close()));
+    }
+    return found.flat();
+  }
+
   const sent: Sent & RoundStore = {
     add: (entries) => append("+", entries).catch((error) => mark(folder, entries).catch(() => Promise.reject(error))),
     remove: (entries) => append("-", entries),
+    list,
     async has(stateIds) {
-      const remaining = new Set<Hash>();
-      for (const [name, wanted] of byFile(stateIds, (stateId) => stateId)) {
-        const handle = await open(join(folder, name)).catch(unless("ENOENT"));
-        const found = await (handle && remainingIn(handle, new Set(wanted)).finally(() => handle.close()));
-        for (const stateId of found ?? []) remaining.add(stateId);
-      }
+      const remaining = new Set((await list(stateIds)).map(({ stateId }) => stateId));
       return Promise.all(stateIds.map((stateId) => remaining.has(stateId) || isMarked(folder, stateId)));
     },
     loadRound: (network) => readFile(roundFile(network), "utf8").catch(unless("ENOENT", "ENOTDIR")),
@@ -117,19 +123,19 @@ function byFile<T>(items: readonly T[], stateOf: (item: T) => Hash): Map<string,
   return files;
 }
 
-/** The wanted states that have an entry which was added, and not removed. */
-async function remainingIn(file: FileHandle, wanted: ReadonlySet<Hash>): Promise<Hash[]> {
-  const [added, removed] = [new Map<string, Hash>(), new Set<string>()];
+/** The wanted states' entries that were added, and not removed. */
+async function remainingIn(file: FileHandle, wanted: ReadonlySet<Hash>): Promise<SentEntry[]> {
+  const [added, removed] = [new Map<string, SentEntry>(), new Set<string>()];
   let tail = ""; // too short for a line, so none is read twice
   const chunks = file.createReadStream({ encoding: "latin1", highWaterMark: READ_BYTES, autoClose: false });
   for await (const chunk of chunks) {
     const text = tail + chunk;
-    for (const [, sign, stateId = "", call] of text.matchAll(LINE)) {
+    for (const [, sign, stateId = "", call = ""] of text.matchAll(LINE)) {
       if (!wanted.has(stateId)) continue;
-      if (sign === "+") added.set(stateId + call, stateId);
+      if (sign === "+") added.set(stateId + call, { stateId, call });
       else removed.add(stateId + call);
     }
     tail = text.slice(1 - LINE_BYTES);
   }
-  return [...added].filter(([entry]) => !removed.has(entry)).map(([, stateId]) => stateId);
+  return [...added].filter(([key]) => !removed.has(key)).map(([, entry]) => entry);
 }

@@ -142,12 +142,34 @@ for (const carrier of CARRIERS) {
       assertInDoubt(await start().via.spend(spend));
     });
 
-    scenario("a last round that bars a lost try makes an expiry final", async () => {
-      const expiry = (lastRound: number) => wallet(true, {}).spend(spendOf("voucher", { lastRound }).spend);
+    scenario("a near last round stands in for a record, and does not excuse a lost try", async () => {
+      const expiry = (lastRound: number, loses = false) =>
+        wallet(loses, {}).spend(spendOf("voucher", { lastRound }).spend);
       const { outcome, acceptance } = await expiry(5);
       assert(outcome === "expired" && acceptance);
       assert.equal((await expiry(acceptance.deadline + 9)).outcome, "expired");
       assertInDoubt(await expiry(acceptance.deadline + 10));
+      assertInDoubt(await expiry(5, true));
+    });
+
+    scenario("a last round bars only its own signature", async () => {
+      const signed = (lastRound?: number) => spendOf("voucher", { lastRound }).spend;
+      for (const lostRound of [undefined, 60, 3]) {
+        for (const sent of [new SentInMemory(spend.owner), new SentInMemory(), undefined]) {
+          const gateway = losing(false);
+          const { onSpend } = gateway;
+          const start = () => connect(carrier, [gateway], { timeoutMs: 15_000, newSpends: false, sent }).via;
+          const first = start();
+          gateway.onSpend = async () => ({ outcome: pb.Outcome.UNKNOWN });
+          assert.equal((await first.spend(signed(lostRound))).outcome, "unknown");
+          gateway.onSpend = onSpend;
+          const result = await (sent ? start() : first).spend(signed(3)); // with a record, only that can tell
+          assert.deepEqual(
+            [result.outcome, "dead" in result && result.dead],
+            [lostRound === 3 ? "expired" : "unknown", true],
+          );
+        }
+      }
     });
 
     scenario("an expiry is unproven while a spend of the state is waiting", async () => {

@@ -24,6 +24,11 @@ export class SentInMemory implements sdk.Sent {
     for (const { call } of entries) this.entries.delete(call);
   }
 
+  async list(stateIds: readonly sdk.Hash[]): Promise<sdk.SentEntry[]> {
+    await sleep(10);
+    return [...this.entries].filter(([, id]) => stateIds.includes(id)).map(([call, stateId]) => ({ stateId, call }));
+  }
+
   async has(stateIds: readonly sdk.Hash[]): Promise<boolean[]> {
     await sleep(10);
     return stateIds.map((stateId) => [...this.entries.values(), ...this.#births].includes(stateId));

@@ -92,14 +92,15 @@ test("a phone waits at the waiting room, is told how long, and shows its ticket"
     assert.deepEqual(seen.spends, [ticket, undefined]);
   }));
 
-test("a line that is too long is left at once, and a record that vouches makes that a refusal", () =>
+test("a line that is too long is left at once, and no record makes that a refusal", () =>
   simulated(async () => {
     const sent = new SentInMemory();
     const { client, seen } = busyFor(60_000, { sent });
     await assert.rejects(client.awaitTurn({ timeoutMs: 30_000 }), new NoTurnError(60_000));
     assert.equal((await client.spend(spend)).outcome, "unknown");
     await noteNewKey(sent, spend.owner);
-    assert.equal((await client.spend(spend)).outcome, "refused");
+    const result = await client.spend(spend); // another device may have had it certified
+    assert(result.outcome === "unknown" && result.refusal === "overloaded");
     assert.deepEqual([seen.rooms.length, seen.spends], [1, []]);
   }));
 
@@ -133,17 +134,14 @@ function refusing(why: ReturnType<typeof refused>, deaf: boolean): Platform["dat
   };
 }
 
-for (const [gatewayBusy, outcome] of [
-  [true, "refused"],
-  [false, "unknown"],
-] as const) {
-  test(`silence after a turn leaves an earlier ${outcome} as it was`, () =>
+for (const gatewayBusy of [true, false]) {
+  test(`silence after a turn leaves a ${gatewayBusy ? "gateway" : "shard"}'s earlier refusal as it was`, () =>
     simulated(async () => {
       const [sent, why] = [new SentInMemory(), refused(pb.Refusal.OVERLOADED, "no room", 1000, gatewayBusy)];
       await noteNewKey(sent, spend.owner);
       const { client, seen } = busyFor(0, { sent, calls: "datagram" }, refusing(why, true));
       const result = await client.spend(spend, { timeoutMs: 120_000 });
-      assert.deepEqual([result.outcome, "refusal" in result && result.refusal], [outcome, "overloaded"]);
+      assert.deepEqual([result.outcome, "refusal" in result && result.refusal], ["unknown", "overloaded"]);
       assert.equal(seen.rooms.length, 1);
     }));
 }

@@ -56,8 +56,8 @@ export interface ClientOptions {
   readonly retryOverloaded?: boolean;
   /**
    * The wallet's durable record of what it has sent: under Node, `sentInFolder`. It vouches for the keys given to
-   * `noteNewKey`. A spend is "refused" if the record shows no other send, and it never left, a busy gateway turned it
-   * away, or its shard has not logged it. With neither that nor `newSpends`, only a forgery is, and only a last round makes a spend "expired".
+   * `noteNewKey`. A spend is "refused" if the record shows no other send, and its shard says that it has not
+   * logged it. With neither that nor `newSpends`, only a forgery is, and only a last round makes a spend "expired".
    */
   readonly sent?: Sent & Partial<RoundStore>;
   /**
@@ -170,7 +170,7 @@ export class Client {
   /**
    * Waits in a gateway's line, and resolves once there is room for the client's next spend. Call it just before a spend
    * that can wait, as in a sale, and then sign and send that at once. With no line it takes a round trip.
-   * If that spend is still refused as "overloaded" or "unreachable", call it again: the client has kept its place.
+   * If that spend still has the refusal "overloaded" or "unreachable", call it again: the client has kept its place.
    *
    * It tells `onWait` how long the wait should be. If that is beyond `timeoutMs`, which is an hour by default, it throws
    * NoTurnError at once. It sends nothing about any state, so giving up leaves nothing in doubt.
@@ -349,8 +349,8 @@ export class Client {
 
 /** Whether a spend may only have run out of time behind the rest of its list. */
 function wasCrowdedOut(result: SpendResult): boolean {
-  if (result.outcome === "refused") return result.refusal === "overloaded" || result.refusal === "unreachable";
-  return result.outcome === "unknown" && !result.unproven && (result.refusal ?? "overloaded") === "overloaded";
+  if (result.outcome !== "refused" && (result.outcome !== "unknown" || result.unproven)) return false;
+  return !result.refusal || result.refusal === "overloaded" || result.refusal === "unreachable";
 }
 
 function keepsRounds(store: Partial<RoundStore> | undefined): store is RoundStore {

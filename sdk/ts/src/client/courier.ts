@@ -107,7 +107,7 @@ export class Courier {
       clock = await this.#begin(request, options);
       throwIfAborted(options.signal);
       if (clock.leftMs === 0) throw new Error("its time was up");
-      recorded = await recorder?.begin(request.stateId, request.spend.owner, clock, options.signal);
+      recorded = await recorder?.begin(request.stateId, request.spend, clock, options.signal);
     } catch (error) {
       return request.withheld(options.signal?.aborted ? "it was cancelled" : messageOf(error));
     }

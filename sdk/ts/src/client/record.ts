@@ -4,9 +4,10 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Countdown, unlessAborted, within } from "../time.js";
 import { fromHex, type Hash, hashOf, toHex } from "../verify/bytes.js";
+import type { Spend } from "../verify/spend.js";
 import { messageOf } from "./result.js";
 
-/** One request for a spend of a state. Each adds and removes only its own entry, so processes need no lock. */
+/** One request for a spend of a state. It removes another's entry only if that is proved dead, so processes need no lock. */
 export interface SentEntry {
   readonly stateId: Hash;
   /** 16 hex digits, drawn for this request. */
@@ -21,6 +22,11 @@ export interface Sent {
   remove(entries: readonly SentEntry[]): Promise<void>;
   /** For each state, whether any entry of it remains. */
   has(stateIds: readonly Hash[]): Promise<readonly boolean[]>;
+  /**
+   * Every entry that remains of these states. Only with this can a client tell that a lost send had the last round that
+   * has now passed. Without it, that spend stays "unknown", though `dead`.
+   */
+  list?(stateIds: readonly Hash[]): Promise<readonly SentEntry[]>;
 }
 
 /** What the record shows of other sends of a state. "partial" is none, in a record that has not seen its key's birth. */
@@ -47,6 +53,27 @@ function birthOf(owner: string, origin = ""): Hash {
  */
 export async function noteNewKey(sent: Sent, owner: string): Promise<void> {
   await sent.add([{ stateId: birthOf(owner, await origins.get(sent)?.(true)), call: "0".repeat(16) }]);
+}
+
+/**
+ * A call starts with its spend's last round, if it has one that fits in eight digits.
+ * Any other call, an earlier release's too, is all random, and so names no given round.
+ */
+function prefixOf(lastRound: number | undefined): string {
+  return lastRound && lastRound < 2 ** 32 ? lastRound.toString(16).padStart(8, "0") : "";
+}
+
+/** Asks for other sends of a state, and for its key's birth. `dead` is the prefix of the calls that are proved dead. */
+type Question = { readonly stateId: Hash; readonly owner: string; readonly dead: string };
+
+/** Removes the entries whose last round has been proved to have passed, whoever added them. */
+async function removeDead(sent: Sent, asked: readonly Question[]): Promise<void> {
+  const dead = asked.filter(({ dead }) => dead);
+  if (dead.length === 0 || !sent.list) return;
+  const starts = new Set(dead.map(({ stateId, dead }) => stateId + dead));
+  const entries = await sent.list(dead.map(({ stateId }) => stateId));
+  const gone = entries.filter(({ stateId, call }) => starts.has(stateId + call.slice(0, 8)));
+  if (gone.length > 0) await sent.remove(gone);
 }
 
 /** Forgetting an accepted request's entry errs towards "unknown". */
@@ -148,7 +175,7 @@ export class Recorder {
   readonly #adds: Batch<SentEntry, void>;
   readonly #removals: Batch<SentEntry, void>;
   /** Each draws two answers: whether the state has an entry, and whether its key's birth has. */
-  readonly #questions: Batch<{ stateId: Hash; owner: string }, readonly boolean[]>;
+  readonly #questions: Batch<Question, readonly boolean[]>;
   /** By state, the entry of a request that ended "accepted" with no stray try. An expiry of that spend ends it too. */
   readonly #accepted = new Map<Hash, SentEntry>();
   /** Additions have their own, so that nothing else holds a spend up. */
@@ -162,6 +189,7 @@ export class Recorder {
     this.#adds = new Batch((entries) => inTime(add(entries), Math.max(timeoutMs || 0, 2 * STORE_WAIT_MS)));
     this.#removals = new Batch((entries) => sent.remove(entries));
     this.#questions = new Batch(async (asked) => {
+      await removeDead(sent, asked);
       const origin = await origins.get(sent)?.(false);
       return sent.has(asked.flatMap(({ stateId, owner }) => [stateId, birthOf(owner, origin)]));
     });
@@ -170,8 +198,14 @@ export class Recorder {
   }
 
   /** Records a request that is about to be sent. If this throws, the request must not be. */
-  async begin(stateId: Hash, owner: string, clock: Countdown, signal: AbortSignal | undefined): Promise<Recorded> {
-    const entry = { stateId, call: toHex(randomBytes(8)) };
+  async begin(
+    stateId: Hash,
+    { owner, lastRound }: Spend,
+    clock: Countdown,
+    signal: AbortSignal | undefined,
+  ): Promise<Recorded> {
+    const prefix = prefixOf(lastRound);
+    const entry = { stateId, call: prefix + toHex(randomBytes(8)).slice(prefix.length) };
     const added = this.#adding.ask(this.#adds, entry);
     const remove = () => this.#removing.ask(this.#removals, entry);
     await inTime(added, clock.leftMs, signal).catch(async (error) => {
@@ -191,8 +225,9 @@ export class Recorder {
       withdraw: async () => {
         await ifPrompt(remove(), clock.leftMs);
       },
-      withdrawAndLook: async () => {
-        const both = Promise.all([remove(), this.#removing.ask(this.#questions, { stateId, owner })]);
+      withdrawAndLook: async (dead) => {
+        const question = { stateId, owner, dead: dead ? prefix : "" };
+        const both = Promise.all([remove(), this.#removing.ask(this.#questions, question)]);
         const [, [remain, at] = [[], 0]] = (await ifPrompt(both, clock.leftMs)) ?? [];
         if (remain[2 * at] !== false) return remain[2 * at] ? "some" : "unsure";
         return remain[2 * at + 1] ? "none" : "partial";
@@ -209,5 +244,6 @@ export interface Recorded {
   withdrawAccepted(): void;
   /** Nothing that it sent can be certified. */
   withdraw(): Promise<void>;
-  withdrawAndLook(): Promise<OtherSends>;
+  /** If its signature is `dead`, so is every other send with that last round. */
+  withdrawAndLook(dead: boolean): Promise<OtherSends>;
 }

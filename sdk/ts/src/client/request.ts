@@ -44,8 +44,6 @@ export abstract class Request<T> {
   floor = 0;
   /** Whether each try has been one send. If not, a copy that drew no answer may still be on its way. */
   sentOnce = true;
-  /** Some try has got as far as sending. */
-  sent = false;
   /** Set once a gateway has called it in. */
   called: Turn | undefined;
   /** The least wait for a turn that a busy gateway has named. */

@@ -55,6 +55,8 @@ export type Unknown = About &
     readonly outcome: "unknown";
     /** The gateway says that the spend missed its deadline, but cannot prove it, or another try may yet be logged. */
     readonly unproven?: true;
+    /** This signature can never be certified, but the wallet may have sent another. */
+    readonly dead?: true;
     /** Why the last try was refused, if it was. After "unauthorized", get a new token before you send it again. */
     readonly refusal?: Refusal;
   };

@@ -18,14 +18,15 @@ const MIN_ROUNDS_TO_DEADLINE = 6;
 
 /**
  * A shard logs a spend only if its last round is this far away. Until a leader has applied a spend's deadline, a late
- * try only joins its entry. So a last round that is nearer to that deadline bars every try.
+ * try only joins its entry. So a last round that is nearer to that deadline bars every try of that
+ * signature, unless the shard's log is lost.
  */
 const DEADLINE_ROUNDS = 10;
 
 /** Why a request does not speak for the wallet's others. */
 const DOUBTS = {
   some: "the wallet's record shows another for this state",
-  partial: "the wallet's record has not seen this key's whole life",
+  partial: "the wallet has no record of its sends that has seen this key's whole life",
   unsure: "nothing rules out an earlier one for the same spend",
 };
 
@@ -42,8 +43,6 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   #promised = 0;
   /** How long the shard's word holds that it has not logged the spend, if the latest refusal had it. */
   #notLoggedUntil = 0;
-  /** The latest refusal was a busy gateway's own. */
-  #gatewayBusy = false;
   /** Set once the spend has lapsed, for the lookup that confirms that. */
   #lapsed: Currency | undefined;
   /** The same, from when that lookup is first asked. Until then, answers are to the spend's other tries. */
@@ -85,45 +84,51 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       (refusal === "too late" && this.spend.lastRound === undefined);
     check(!disproved, `the request is refused as ${refusal}, which it is not`);
     if (refusal) this.#notLoggedUntil = reply.failure?.notLogged ? performance.now() + NOT_LOGGED_FOR_MS : 0;
-    if (refusal) this.#gatewayBusy = refusal === "overloaded" && reply.failure?.gatewayBusy === true;
     return super.judge(reply, evidence, httpsRoom);
   }
 
   /** Brings the wallet's record up to date, and reads it if a refusal or an expiry rests on that. Then call `end`. */
-  async settle({ outcome, refusal, clean, stray }: Ending, recorded: Recorded | undefined): Promise<void> {
+  async settle({ outcome, refusal, clean, stray, outlasted }: Ending, recorded: Recorded | undefined): Promise<void> {
     if (outcome === "answer" && this.result?.outcome === "expired") {
-      return this.#settleExpiry(this.result.dead, stray || !this.sentOnce, recorded);
+      const { dead } = this.result; // so is each of its tries, wherever that is
+      return this.#settleExpiry(dead, dead ? outlasted === true : stray || !this.sentOnce, recorded);
     }
     if (outcome === "accepted" && !stray && this.sentOnce) recorded?.noteAccepted();
-    // No shard can be asked about one that never left, or that a busy gateway turned away. The record alone speaks then.
-    const keptOut = !refusal || !this.sent || this.#gatewayBusy;
-    const hasWord = this.#terms.newSpends || keptOut || performance.now() < this.#notLoggedUntil;
+    // A record cannot know what another device with the key has sent. Only the shard does.
+    const hasWord = this.#terms.newSpends || performance.now() < this.#notLoggedUntil;
     const copyMayRemain = !this.sentOnce && refusal !== "invalid";
     if (!clean || copyMayRemain) return;
     if (outcome !== "refused" || refusal === "invalid" || !hasWord) return recorded?.withdraw();
-    this.#otherSends = await this.#look(recorded);
+    this.#otherSends = await this.#look(recorded, false);
   }
 
   /**
-   * Leaves the result "expired" only if no try can still get the spend logged. Either its last round rules that out, or
-   * every try that the wallet has made of it is accounted for.
+   * Leaves the result "expired" only if no try that the wallet knows of can still get the state spent. A last round bars
+   * only its own signature, so it excuses a record from being complete, but not from being asked.
    */
   async #settleExpiry(dead: boolean, stray: boolean, recorded: Recorded | undefined): Promise<void> {
     if (!stray) recorded?.withdrawAccepted();
-    if (dead || (this.spend.lastRound ?? Infinity) < this.deadline + DEADLINE_ROUNDS) {
-      if (!stray) await recorded?.withdraw();
-      return;
-    }
-    const others = stray ? undefined : await this.#look(recorded);
-    if (others === "none") return;
+    else if (dead) await recorded?.withdraw();
+    const others = stray ? undefined : await this.#look(recorded, dead);
+    const barred = dead || (this.spend.lastRound ?? Infinity) < this.deadline + DEADLINE_ROUNDS;
+    if (others === "none" || (barred && others === "partial")) return;
     const why = others ? DOUBTS[others] : "one went unanswered, or is under way";
-    const reason = `it missed its deadline, but another try may yet get it logged, as ${why}; send it again`;
-    this.result = { ...this.#about(), outcome: "unknown", unproven: true, reason, retryAfterMs: 0 };
+    const reason = dead
+      ? `this signature is dead, but another may yet get the state spent, as ${why}; send that one again`
+      : `it missed its deadline, but another try may yet get it logged, as ${why}; send it again`;
+    this.result = {
+      ...this.#about(),
+      outcome: "unknown",
+      unproven: true,
+      ...(dead && { dead }),
+      reason,
+      retryAfterMs: 0,
+    };
   }
 
-  async #look(recorded: Recorded | undefined): Promise<OtherSends> {
-    const others = await recorded?.withdrawAndLook();
-    return this.#terms.newSpends && (others ?? "partial") === "partial" ? "none" : (others ?? "unsure");
+  async #look(recorded: Recorded | undefined, dead: boolean): Promise<OtherSends> {
+    const others = (await recorded?.withdrawAndLook(dead)) ?? "partial";
+    return this.#terms.newSpends && others === "partial" ? "none" : others;
   }
 
   /** The result of a request that never began. An earlier one for the spend may have. */
@@ -145,7 +150,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
         return { ...setback, outcome, refusal: refusal ?? "unreachable" };
       }
       const reason = `${setback.reason} (this request logged nothing, but ${DOUBTS[this.#otherSends]})`;
-      return { ...setback, outcome: "unknown", reason, ...(refusal && { refusal }) };
+      return { ...setback, outcome: "unknown", reason, refusal: refusal ?? "unreachable" };
     }
     if (outcome === "unknown" && this.wrong) throw this.wrong;
     if (!refusal) return { ...setback, outcome: "unknown" };

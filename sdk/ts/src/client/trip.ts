@@ -101,7 +101,6 @@ export class Trip {
     } else if (action.kind === "send" && this.#openOnly) {
       this.#cancel();
     } else {
-      this.#request.sent ||= action.kind === "send";
       const channel = this.#tries[action.try]?.channel;
       if (channel?.maySendTwice) this.#request.sentOnce = false;
       channel?.[action.kind]?.();

@@ -4,7 +4,7 @@
 
 import type { Hash } from "../verify/bytes.js";
 
-/** Why a request was refused. "unreachable" is the client's own: it reached no gateway, so the spend never left. */
+/** Why a request was refused. "unreachable" is the client's own: it reached no gateway, so this request never left. */
 export type Refusal =
   | "invalid"
   | "overloaded"
@@ -104,4 +104,6 @@ export interface Ending {
   readonly clean: boolean;
   /** A try is unaccounted for, and may yet get the spend logged. After an expiry, it covers the client's other requests too. */
   readonly stray: boolean;
+  /** After an expiry: another of the client's requests may get the state spent after this one's last round. */
+  readonly outlasted?: true;
 }

@@ -413,7 +413,9 @@ export abstract class Course {
     this.finished = true;
     const clean = (own !== "answer" || legacy.expired === true) && !maybeLogged;
     const stray = this.#stray || others;
-    this.actions.push({ kind: "finish", outcome, refusal, retryAfterMs: this.retryAfterMs, clean, stray });
+    const ending = { outcome, refusal, retryAfterMs: this.retryAfterMs, clean, stray };
+    const outlasted = legacy.expired && this.memory.sent.outlasts(this.ask);
+    this.actions.push({ kind: "finish", ...ending, ...(outlasted && { outlasted }) });
   }
 
   protected moveTo(place: number): void {

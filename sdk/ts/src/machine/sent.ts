@@ -7,6 +7,7 @@ export const KEPT = 1 << 14;
 const SPILLED_BITS = 1 << 20;
 
 type About = Pick<Ask, "id" | "spend">;
+type Signed = NonNullable<Ask["spend"]>;
 
 /** What a request leaves behind. An expiry clears nothing: another request may have been accepted since its round. */
 export interface Legacy {
@@ -34,13 +35,16 @@ interface Queue {
  * Its size is bounded, apart from entries for each request under way. Past the bound it errs towards "unknown".
  */
 export class SentSpends {
-  /** Counts the requests for each state, by its ID, and for each spend, by its state ID and payload. */
+  /** Counts the requests for each state, by its ID, for each spend, by that and its payload, and for each last round of it. */
   readonly #underWay = new Map<string, number>();
   readonly #queues = new Map<Hash, Queue>();
-  /** The states that were left "accepted" or "unknown", each with its payload unless there were several. */
+  /**
+   * The states that were left "accepted" or "unknown", each with its payload unless there were several.
+   * `strayUntil` is the latest round that may certify a try which is unaccounted for, or 0 if there is none.
+   */
   readonly #unsettled = new Map<
     Hash,
-    { readonly deadline: number; readonly only: Hash | undefined; readonly stray: boolean }
+    { readonly deadline: number; readonly only: Hash | undefined; readonly strayUntil: number }
   >();
   /** Has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared. */
   #spilled: Uint8Array | undefined;
@@ -58,7 +62,7 @@ export class SentSpends {
   /** Notes a new request. If a spend of the state is under way or unsettled, returns its deadline or 0. */
   begin({ id, spend }: About): number | undefined {
     const earlier = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? { deadline: 0 } : undefined);
-    if (spend) this.#count(id, spend.payload, 1);
+    if (spend) this.#count(id, spend, 1);
     // One after the last round is a lie, or was promised to another signature.
     return earlier && Math.min(earlier.deadline, spend?.lastRound ?? Infinity);
   }
@@ -74,10 +78,10 @@ export class SentSpends {
   ): boolean {
     if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
     if (!spend) return false;
-    this.#count(id, spend.payload, -1);
+    this.#count(id, spend, -1);
     const queue = this.#queues.get(id);
     if (queue && !refused) queue.mayBeHeld = true;
-    if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline, stray);
+    if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline, stray ? (spend.lastRound ?? Infinity) : 0);
     if (expired) return this.#mayOutlive(id, spend.payload, deadline);
     return refused === true && this.#mayBeLogged(id, spend.payload);
   }
@@ -98,8 +102,17 @@ export class SentSpends {
     return [(this.#underWay.get(id) ?? 0) > (queue?.spends ?? 0), queue?.mayBeHeld ?? false];
   }
 
-  #count(id: Hash, payload: Hash, change: number): void {
-    for (const key of [id, id + payload]) {
+  /** Whether a request with a later last round than this one's, or with none, may get the state spent. */
+  outlasts({ id, spend }: About): boolean {
+    if (!spend?.lastRound) return false;
+    const { strayUntil = 0, deadline = 0 } = this.#unsettled.get(id) ?? {};
+    const underWay = (key: string) => this.#underWay.get(id + spend.payload + key) ?? 0;
+    const resigned = underWay("") > underWay(`${spend.lastRound}`);
+    return Math.max(strayUntil, deadline) > spend.lastRound || this.#isSpilled(id) || resigned;
+  }
+
+  #count(id: Hash, { payload, lastRound }: Signed, change: number): void {
+    for (const key of [id, id + payload, ...(lastRound ? [id + payload + lastRound] : [])]) {
       const count = (this.#underWay.get(key) ?? 0) + change;
       if (count > 0) this.#underWay.set(key, count);
       else this.#underWay.delete(key);
@@ -116,7 +129,7 @@ export class SentSpends {
     if (this.#keepsOlder) this.#older.add(oldest);
   }
 
-  #keepUnsettled(id: Hash, payload: Hash, latest: number, stray: boolean): void {
+  #keepUnsettled(id: Hash, payload: Hash, latest: number, strayUntil: number): void {
     if (this.#unsettled.size === KEPT && !this.#unsettled.has(id)) {
       this.#spilled ??= new Uint8Array(SPILLED_BITS / 8);
       for (const old of this.#unsettled.keys()) {
@@ -125,18 +138,18 @@ export class SentSpends {
       }
       this.#unsettled.clear();
     }
-    const earlier = this.#unsettled.get(id) ?? { deadline: 0, only: payload, stray };
+    const earlier = this.#unsettled.get(id) ?? { deadline: 0, only: payload, strayUntil };
     this.#unsettled.set(id, {
       deadline: Math.max(earlier.deadline, latest),
       only: earlier.only === payload ? payload : undefined,
-      stray: stray || earlier.stray,
+      strayUntil: Math.max(earlier.strayUntil, strayUntil),
     });
   }
 
   /** Whether another request for the state may get a spend certified after this deadline. */
   #mayOutlive(id: Hash, payload: Hash, deadline: number): boolean {
-    const state = this.#unsettled.get(id);
-    return state?.stray || (state?.deadline ?? 0) > deadline || this.#isSpilled(id) || this.#underWay.has(id + payload);
+    const { strayUntil = 0, deadline: promised = 0 } = this.#unsettled.get(id) ?? {};
+    return strayUntil > 0 || promised > deadline || this.#isSpilled(id) || this.#underWay.has(id + payload);
   }
 
   #isSpilled(id: Hash): boolean {
