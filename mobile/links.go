@@ -33,14 +33,24 @@ func (w *Wallet) PassRequest(payment []byte) ([]byte, error) {
 	return result(w.wallet.PassRequest(payment))
 }
 
+// Event says which tickets a gate takes. The app implements it.
+type Event interface {
+	// Takes must compare the text and the lapse: another event of the issuer's may have a group of the same name.
+	Takes(ticket *Terms) bool
+}
+
 // Admit checks a pass with no connection, and returns its ticket's text only the first time that a folder lists it.
 // The folder must exist. A copied pass gets in once for each folder, so give each device a group of its own.
-func (c *Client) Admit(pass []byte, issuer, group, folder string) (string, error) {
+func (c *Client) Admit(pass []byte, issuer, group, folder string, event Event) (string, error) {
+	if event == nil {
+		return "", errNull
+	}
 	terms, err := (&Terms{Issuer: issuer}).parse()
 	if err != nil {
 		return "", err
 	}
 	gate := voucher.Gate{Network: c.client.Network().ID, Issuer: terms.Issuer, Group: group, Admitted: voucher.AdmissionsFolder(folder)}
+	gate.Takes = func(ticket voucher.Terms) bool { return event.Takes(termsOf(ticket.Of(1))) }
 	admitted, err := gate.Admit(c.context(), pass)
 	if err != nil {
 		return "", labelled(err)

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cli"
 	"keelstone.example/keelstone/test/simhost"
 	"keelstone.example/keelstone/test/testnet"
+	"keelstone.example/keelstone/voucher"
 )
 
 // softChip answers in the forms that a phone's key store does.
@@ -46,6 +47,11 @@ func must[T any](value T, err error) T {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+// event has one kind of ticket.
+type event Terms
+
+func (e event) Takes(ticket *Terms) bool { return *ticket == Terms(e) }
 
 // screen notes the waits that it is shown.
 type screen []int64
@@ -122,7 +128,13 @@ func TestAnAppBuysATicketWithItsChip(t *testing.T) {
 		}
 		direct := must(venue.InvoiceTo(euro, 2, "Bar"))
 		invoice = must(ParseInvoice(direct.Invoice()))
-		want(direct.Collect(must(phone.Sign(invoice))), "")
+		payment = must(phone.Sign(invoice))
+		want(direct.Collect(payment), "")
+		pass := must(venue.wallet.GrantPass(t.Context(), must(phone.PassRequest(payment)), func(voucher.Value, string) bool { return true }))
+		list := t.TempDir()
+		want(second(c.Admit(pass, issuer, "Bar", list, nil)), "[failed]")
+		want(second(c.Admit(pass, issuer, "Bar", list, event(*ticket))), "[foreign]")
+		want(second(c.Admit(pass, issuer, "Bar", list, event(*euro))), "")
 		if must(phone.Sync()); invoice.Account() != "Bar" || must(phone.Balance(euro)) != 3 || !phone.UpToDate() {
 			t.Errorf("after paying %q the phone has %v", invoice.Account(), phone.Vouchers().list)
 		}

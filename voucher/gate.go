@@ -19,6 +19,9 @@ type Gate struct {
 	Network proof.Hash // its ID
 	Issuer  proof.Owner
 	Group   string
+	// Takes says whether tickets on some terms are for this event. A gate with none admits
+	// nobody: another event of the issuer's may have a group of the same name, and another list.
+	Takes func(ticket Terms) bool
 	// Admitted must be the same for all the gates of the group. A copied pass gets in once for each list.
 	Admitted Admissions
 }
@@ -31,12 +34,18 @@ type Admissions interface {
 
 // Admit returns a pass, and no error, only the first time that the group sees it. Then it is ErrUsed. Open the gate only if there is no error.
 func (g Gate) Admit(ctx context.Context, data []byte) (*Pass, error) {
+	if g.Takes == nil {
+		return nil, errors.New("the gate does not know which tickets are for its event: set Gate.Takes")
+	}
 	p, err := VerifyPass(g.Network, g.Issuer, data)
 	if err != nil {
 		return nil, err
 	}
 	if p.Group != g.Group {
 		return nil, fmt.Errorf("%w: the pass is for the gates of %q", ErrForeign, p.Group)
+	}
+	if !g.Takes(p.Terms) {
+		return nil, fmt.Errorf("%w: the pass is for %q, on terms that this gate does not take", ErrForeign, p.Text)
 	}
 	switch isNew, err := g.Admitted.Add(ctx, p.ID); {
 	case err != nil:

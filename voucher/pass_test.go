@@ -28,7 +28,7 @@ func (n *town) checkIn(holder *Wallet, ticket Value, group string) (payment, pas
 }
 
 func (n *town) gate(group string) Gate {
-	return Gate{n.issuer.network, n.issuer.Issuer(), group, AdmissionsFolder(n.TempDir())}
+	return Gate{n.issuer.network, n.issuer.Issuer(), group, func(t Terms) bool { return t == n.tickets }, AdmissionsFolder(n.TempDir())}
 }
 
 func aPassAdmitsOnceInItsGroup(n *town) {
@@ -47,6 +47,12 @@ func aPassAdmitsOnceInItsGroup(n *town) {
 		}
 	}
 	want(n, second(n.gate("south").Admit(n.ctx, pass)), ErrForeign)
+	semi, unset := north, north
+	semi.Takes, unset.Takes = func(t Terms) bool { return t.Text == "The semi-final" }, nil
+	want(n, second(semi.Admit(n.ctx, pass)), ErrForeign)
+	if second(unset.Admit(n.ctx, pass)) == nil {
+		n.Error("a gate that knows no terms admitted a pass")
+	}
 	rival, unmounted := north, north
 	rival.Issuer, unmounted.Admitted = alice.Issuer(), AdmissionsFolder(filepath.Join(n.TempDir(), "missing"))
 	want(n, second(rival.Admit(n.ctx, pass)), ErrCounterfeit)
@@ -98,7 +104,7 @@ func theLargestPassFitsAQRCodeAndLapses(n *town) {
 // BenchmarkAdmit goes from a scanned pass to a synced decision.
 func BenchmarkAdmit(b *testing.B) {
 	issuer := keys{seed: NewSeed()}.fromSeed("issuer", nil)
-	gate := Gate{Issuer: issuer.owner, Group: "north", Admitted: AdmissionsFolder(b.TempDir())}
+	gate := Gate{Issuer: issuer.owner, Group: "north", Takes: func(Terms) bool { return true }, Admitted: AdmissionsFolder(b.TempDir())}
 	var times []time.Duration
 	for b.Loop() {
 		body := (&Pass{Terms{Issuer: issuer.owner, Text: "The final, seat 12A"}.Of(1), "north", PassID(newNonce())}).body()

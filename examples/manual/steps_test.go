@@ -206,9 +206,10 @@ func TestRunAnEntranceWithNoSignal(t *testing.T) {
 		})
 		must(t, err)
 
-		issuer := seat.Issuer
+		issuer, seats := seat.Issuer, map[voucher.Terms]bool{seat: true}
 		must(t, os.Mkdir("admitted", 0o700))
 		gate := voucher.Gate{Network: network.ID, Issuer: issuer, Group: "final/north", Admitted: voucher.AdmissionsFolder("admitted")}
+		gate.Takes = func(ticket voucher.Terms) bool { return seats[ticket] }
 		shown, err := gate.Admit(ctx, pass)
 		must(t, err)
 		want(t, shown.Text, seat.Text)

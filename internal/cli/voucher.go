@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,17 +104,43 @@ func (termsFile) Type() string   { return "file" }
 func (termsFile) String() string { return "" }
 
 func (f termsFile) Set(path string) error {
+	var all termsFiles
+	if *f.terms != (voucher.Terms{}) {
+		all = termsFiles{*f.terms}
+	}
+	if err := all.Set(path); err != nil {
+		return err
+	}
+	if len(slices.Compact(all)) > 1 {
+		return errors.New("this command takes one kind of terms, and was given several")
+	}
+	*f.terms = all[0]
+	return nil
+}
+
+// termsFiles is a flag that may be repeated, and whose files may each have several terms, one after another.
+type termsFiles []voucher.Terms
+
+func (*termsFiles) Type() string   { return "file" }
+func (*termsFiles) String() string { return "" }
+
+func (f *termsFiles) Set(path string) error {
 	text, err := config.ReadText(path)
 	if err != nil {
 		return err
 	}
-	if err = json.Unmarshal(text, f.terms); err == nil && f.terms.Issuer == (voucher.Terms{}).Issuer {
-		err = errors.New(`it has no "issuer"`)
+	for objects := json.NewDecoder(bytes.NewReader(text)); ; {
+		var terms voucher.Terms
+		if err = objects.Decode(&terms); err == nil && terms.Issuer == (voucher.Terms{}).Issuer {
+			err = errors.New(`it has no "issuer"`)
+		}
+		if err != nil {
+			return fmt.Errorf(`%w; use what "keelstone voucher issue" or "keelstone voucher terms" prints with --json`, err)
+		}
+		if *f = append(*f, terms); len(bytes.TrimSpace(text[objects.InputOffset():])) == 0 {
+			return nil
+		}
 	}
-	if err != nil {
-		return fmt.Errorf(`%w; use what "keelstone voucher issue" or "keelstone voucher terms" prints with --json`, err)
-	}
-	return nil
 }
 
 func describeValue(v voucher.Value) string {

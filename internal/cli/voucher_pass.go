@@ -73,17 +73,17 @@ Exit codes: 0 granted, 4 the check-in failed, 5 lapsed, 6 not settled (run it ag
 
 func newAdmitCommand() *cobra.Command {
 	var network networkFlags
-	var terms voucher.Terms
+	var terms termsFiles
 	var group, list string
 	cmd := &cobra.Command{
 		Use:   "admit --network F --terms FILE --group NAME --list DIR PASS",
 		Short: "Check a pass at a gate, offline, and admit it once",
-		Long: `Open the gate only if it exits with 0. It takes any pass that this issuer has granted
-for this group, so give each event's groups names of their own. All the gates of a
-group must share one list: a copied pass gets in once for each list. Make that folder
-before the doors open.
+		Long: `Open the gate only if it exits with 0. It takes only passes for this group, and for
+tickets on these terms. If each seat has its own terms, repeat --terms, or put them
+all in one file. All the gates of a group must share one list: a copied pass gets in
+once for each list. Make that folder before the doors open.
 
-Exit codes: 0 admitted, 1 false or for other gates, 3 used, 5 lapsed.`,
+Exit codes: 0 admitted, 1 false, or for other gates or terms, 3 used, 5 lapsed.`,
 		Example: `  keelstone voucher admit --network net --terms final.json --group final/north --list admitted "$PASS"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -95,7 +95,11 @@ Exit codes: 0 admitted, 1 false or for other gates, 3 used, 5 lapsed.`,
 			if err != nil {
 				return err
 			}
-			gate := voucher.Gate{Network: n.ID, Issuer: terms.Issuer, Group: group, Admitted: voucher.AdmissionsFolder(list)}
+			gate := voucher.Gate{Network: n.ID, Issuer: terms[0].Issuer, Group: group, Admitted: voucher.AdmissionsFolder(list)}
+			gate.Takes = func(ticket voucher.Terms) bool { return slices.Contains(terms, ticket) }
+			if slices.ContainsFunc(terms, func(t voucher.Terms) bool { return t.Issuer != gate.Issuer }) {
+				return usagef("--terms names several issuers, and a gate has one")
+			}
 			pass, err := gate.Admit(cmd.Context(), data)
 			if err != nil {
 				return reportOutcome(cmd, err)
@@ -109,7 +113,7 @@ Exit codes: 0 admitted, 1 false or for other gates, 3 used, 5 lapsed.`,
 		},
 	}
 	network.addFile(cmd)
-	cmd.Flags().Var(termsFile{&terms}, "terms", "a `file` of terms that names the issuer, from issue --json")
+	cmd.Flags().Var(&terms, "terms", "a `file` with the terms of this event's tickets, from issue --json (may be repeated)")
 	cmd.Flags().StringVar(&group, "group", "", "the `name` of this gate's group")
 	cmd.Flags().StringVar(&list, "list", "", "the `folder` that lists the passes which the group has admitted")
 	require(cmd, "terms", "group", "list")

@@ -103,7 +103,12 @@ func TestAnEventIsRunFromTheCommandLine(t *testing.T) {
 	const admit = "voucher admit NET --terms Final.json --group north --list admitted %s"
 	u.run(1, admit, pass)
 	u.check(os.Mkdir(u.path("admitted"), 0o700))
-	u.want(u.run(0, admit, pass), "outcome", "admitted", "text", "Final")
+	u.issue("club", "Semi", 1, 1)
+	u.run(1, "voucher admit NET --terms Semi.json --group north --list admitted %s", pass)
+	u.check(os.WriteFile(u.path("both.json"), []byte(u.read(u.path("Semi.json"))+u.read(u.path("Final.json"))), 0o644))
+	u.want(u.run(0, "voucher admit NET --terms both.json --group north --list admitted %s", pass), "outcome", "admitted", "text", "Final")
+	u.run(3, "voucher admit NET --terms Final.json --terms Semi.json --group north --list admitted %s", pass)
+	u.run(2, "voucher grant-pass NET --wallet club --terms both.json --group north %s", request)
 	u.want(u.run(3, admit, pass), "outcome", "used")
 
 	u.run(0, "voucher redeem NET --wallet bob --terms EUR.json --account bob")

@@ -5,7 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Client, P256OwnerKey } from "../src/node.js";
-import { admit, amountOf, newSeed, parseLink, Wallet } from "../src/voucher/index.js";
+import { admit, amountOf, newSeed, parseLink, sameTerms, type Terms, Wallet } from "../src/voucher/index.js";
 import { LocalNetwork } from "./network.js";
 import { MemoryStore, pay } from "./vouchers.js";
 
@@ -71,7 +71,10 @@ test("a ticket is checked in, and its pass admits once", async () => {
   const granted = await issuer("grant-pass", "--terms", termsFile, "--group", "north", request);
   const [pass, listed] = [Buffer.from(String(granted.pass), "base64url"), new Set<string>()];
   const add = async (id: string) => listed.size < listed.add(id).size;
-  const gate = { network: local.network.id, issuer: ticket.issuer, group: "north", add };
+  const takes = (wanted: Terms) => (terms: Terms) => sameTerms(terms, wanted);
+  const gate = { network: local.network.id, issuer: ticket.issuer, group: "north", takes: takes(ticket), add };
+  await assert.rejects(admit({ ...gate, takes: takes({ ...ticket, text: "semi-final" }) }, pass), { code: "foreign" });
+  await assert.rejects(admit({ ...gate, takes: undefined as never }, pass), /which tickets/);
   for (const at of pass.keys())
     await assert.rejects(
       admit(

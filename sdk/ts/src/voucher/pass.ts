@@ -8,7 +8,7 @@ import type { Core } from "./core.js";
 import { VERSION } from "./encode.js";
 import { demand } from "./errors.js";
 import { message, parsePayment, readNonce, readSignature, readValue } from "./parse.js";
-import { checkLapse, decodeText, domain, type Value } from "./terms.js";
+import { checkLapse, decodeText, domain, type Terms, type Value } from "./terms.js";
 
 /** Admits its bearer once, at the gates of one group. The value is the ticket that was checked in. */
 export interface Pass extends Value {
@@ -22,6 +22,8 @@ export interface Gate {
   readonly network: Hash;
   readonly issuer: string;
   readonly group: string;
+  /** Says whether a ticket is for this event. Another event of the issuer's may have a group of the same name. */
+  takes(ticket: Terms): boolean;
   /**
    * Lists a pass as admitted, and says whether it was new. Of all calls for one pass by the group's
    * gates, only one may say so, even after a power cut. A copied pass gets in once for each list.
@@ -56,8 +58,11 @@ export function verifyPass(network: Hash, issuer: string, data: Uint8Array): Pas
 
 /** Resolves only the first time that the gate's group sees a pass. Then it throws "used". */
 export async function admit(gate: Gate, data: Uint8Array): Promise<Pass> {
+  if (!gate.takes) throw new TypeError("the gate does not know which tickets are for its event: give it `takes`");
   const pass = verifyPass(gate.network, gate.issuer, data);
   demand(pass.group === gate.group, "foreign", `the pass is for the gates of "${pass.group}"`);
+  // A promise must not pass for a yes.
+  demand(gate.takes(pass) === true, "foreign", `the pass is for "${pass.text}", on terms that this gate does not take`);
   demand(await gate.add(pass.id), "used", "the pass has been admitted before");
   return pass;
 }
