@@ -2,6 +2,7 @@ package voucher
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,7 @@ type Gate struct {
 // Admissions lists the passes that a group of gates has let in. In a database it is one table, with the ID as its key.
 type Admissions interface {
 	// Add lists a pass, and reports whether it was new. Of all calls for one pass, only one may say so, even after a power cut.
+	// With an error the gate stays shut, so the pass should be left unlisted.
 	Add(ctx context.Context, id PassID) (isNew bool, err error)
 }
 
@@ -65,12 +67,47 @@ func (f AdmissionsFolder) Add(_ context.Context, id PassID) (bool, error) {
 	if _, err := os.Stat(string(f)); err != nil {
 		return false, err
 	}
-	err := disk.CreatePath(filepath.Join(string(f), id.String()), 0o644, func(w io.Writer) error {
-		_, err := fmt.Fprintln(w, time.Now().UTC().Format(time.RFC3339))
+	path := filepath.Join(string(f), id.String())
+	entry := fmt.Sprintf("%s\n%s\n", time.Now().UTC().Format(time.RFC3339), rand.Text())
+	err := disk.CreatePath(path, 0o644, func(w io.Writer) error {
+		_, err := io.WriteString(w, entry)
 		return err
 	})
-	if errors.Is(err, fs.ErrExist) {
-		return false, nil
+	if err == nil {
+		return true, nil
 	}
-	return err == nil, err
+	// The failure may have come after the file took its name. Only the random line tells this call's from another gate's.
+	switch listed, readErr := os.ReadFile(path); {
+	case string(listed) == entry:
+	case errors.Is(err, fs.ErrExist):
+		return false, nil
+	case unlessMissing(readErr) != nil:
+		return false, stillListed(path, errors.Join(err, readErr))
+	default:
+		return false, err
+	}
+	if disk.CannotSync(err) {
+		if err = syncAgain(path); err == nil {
+			return true, nil
+		}
+	}
+	// The gate stays shut, so the pass must stay good. A second try could remove another gate's admission.
+	if undo := os.Remove(path); undo != nil {
+		return false, stillListed(path, errors.Join(err, undo))
+	}
+	_ = disk.SyncFolder(string(f)) // which has most likely just failed
+	return false, err
+}
+
+// syncAgain syncs a file under its final name, which is all that can be done where folders have no sync.
+func syncAgain(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.SyncFile(file), file.Close())
+}
+
+func stillListed(path string, cause error) error {
+	return fmt.Errorf("this scan admitted nobody, but may have left %s, which calls the pass used: %w", path, cause)
 }

@@ -33,7 +33,12 @@ func SeedFile(path string) (Seed, error) {
 		_, err := fmt.Fprintf(w, "%x\n", NewSeed())
 		return err
 	})
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	if errors.Is(err, fs.ErrExist) { // whoever made it may not have synced its name
+		if err = disk.SyncName(path); disk.CannotSync(err) {
+			err = nil
+		}
+	}
+	if err != nil {
 		return Seed{}, err
 	}
 	text, err := os.ReadFile(path)

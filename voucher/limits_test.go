@@ -113,6 +113,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			"entrance": n.addToken("entrance"),
 			"patient":  n.addToken("patient"),
 			"quota":    n.addToken("quota", "--quota", "4"),
+			"half":     n.addToken("half", "--quota", "34"),
 		}
 		time.Sleep(3 * time.Second)
 		n.client = n.connect(client.Options{Token: tokens["all"]})
@@ -122,6 +123,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 		sideBySide(
 			with("shop", aSmallBurstStopsNothing), with("buyer", aSellerCannotLockABuyer), with("holder", aFormerHolderCannotStopAnExport),
 			with("entrance", aFormerHolderCannotStopASale), with("patient", aRepeatedCallGetsFurther), with("quota", aQuotaWearsNoVoucherTwice),
+			with("half", aRedemptionThatIsHalfDoneHasNotAborted),
 			with("none", aWithheldProofHoldsUpNoRestore), with("none", aWithheldProofLocksNoVoucher),
 			with("none", aDealThatOnlyAWithheldProofDecidesStaysOpen), with("none", aWithheldProofEndsNoAwait),
 			with("saver", aRationedProofHoldsUpNoOtherVoucher), with("phone", syncGivesWayToASale), with("hoarder", bundlesGrowAgainAfterARationedProof),
@@ -275,6 +277,15 @@ func aQuotaWearsNoVoucherTwice(n *town, limited *client.Client) {
 	// The four that came back go alone, where no quota can cut their deals short.
 	if reports := must(n.restart(till).Redeem(n.ctx, n.euro, "shop")); len(reports) != 4+1 {
 		n.Errorf("there are %d reports", len(reports))
+	}
+}
+
+func aRedemptionThatIsHalfDoneHasNotAborted(n *town, limited *client.Client) {
+	till := n.purse(n.euro.Of(1), MaxLegs+4)
+	till.client = limited
+	reports, err := till.Redeem(n.ctx, n.euro, "shop")
+	if want(n, err, client.ErrRateLimited); len(reports) != 1 || errors.Is(err, ErrAborted) || !errors.Is(err, ErrUnsettled) {
+		n.Errorf("Redeem made %d reports, and says: %v", len(reports), err)
 	}
 }
 

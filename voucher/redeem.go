@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"keelstone.example/keelstone/client"
@@ -13,6 +14,7 @@ import (
 // Redeem ends the vouchers on some terms that are free when it is called, lapsed or not, in favour of an account with their
 // issuer: a name of up to 32 bytes. It returns reports for the issuer's Tally, one for each deal of up to
 // MaxLegs vouchers. With an error it returns those that committed; Sync and Receipts find any others.
+// It is ErrAborted only if none did.
 // If the token's rate or quota was the cause, the error is also client.ErrRateLimited: call again later.
 //
 // The issuer credits only what is certified before the lapse, and sets the rest apart as late.
@@ -32,7 +34,7 @@ func (w *Wallet) Redeem(ctx context.Context, terms Terms, account string) (repor
 		}
 		made, failures := atOnce(deals, func(vouchers []*history) ([]byte, error) { return w.redeem(ctx, payee, vouchers) })
 		reports = append(reports, slices.DeleteFunc(made, func(report []byte) bool { return report == nil })...)
-		if err := cmp.Or(failures...); err != nil {
+		if err := redemptionFailure(failures, len(reports)); err != nil {
 			w.overLimit.CompareAndSwap(false, errors.Is(err, client.ErrRateLimited))
 			return reports, err
 		}
@@ -44,6 +46,24 @@ func (w *Wallet) Redeem(ctx context.Context, terms Terms, account string) (repor
 		return reports, errLongHistory
 	}
 	return reports, nil
+}
+
+// redemptionFailure speaks for the whole call. ErrAborted says that nothing was paid, so it
+// stands only if that is true of every deal. Otherwise the call is unsettled, and must be repeated.
+func redemptionFailure(failures []error, committed int) error {
+	var limited error
+	if errors.Is(errors.Join(failures...), client.ErrRateLimited) {
+		limited = client.ErrRateLimited
+	}
+	for _, err := range failures {
+		if err != nil && !errors.Is(err, ErrAborted) {
+			return errors.Join(err, limited)
+		}
+	}
+	if err := cmp.Or(failures...); err == nil || committed == 0 {
+		return err
+	}
+	return unsettled(errors.Join(fmt.Errorf("%d of its deals have committed, and one has aborted: redeem the rest", committed), limited))
 }
 
 // sortTakings lists the free vouchers, shortest history first. A deal of several that the token's quota cuts short

@@ -2,19 +2,23 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/voucher"
 )
 
@@ -81,8 +85,10 @@ func walletSeed(dir string) (voucher.Seed, error) {
 	if config.Exists(filepath.Join(dir, "store")) && !config.Exists(path) {
 		return voucher.Seed{}, fmt.Errorf("%s is missing, and nothing else opens this wallet: put your copy of it back", path)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return voucher.Seed{}, err
+	if !config.Exists(path) { // the seed is lost with any folder above it
+		if err := cmp.Or(os.MkdirAll(dir, 0o700), disk.SyncPath(dir)); err != nil {
+			return voucher.Seed{}, err
+		}
 	}
 	return voucher.SeedFile(path)
 }
@@ -95,6 +101,18 @@ func reportOutcome(cmd *cobra.Command, err error) error {
 		}
 	}
 	return err
+}
+
+// emitOnce is emit for a success that no later run can repeat. Its exit code opens a gate or
+// releases goods, so that must not turn into a failure because the output cannot be written.
+func emitOnce(cmd *cobra.Command, result any, text string) error {
+	broken := make(chan os.Signal, 1)
+	signal.Notify(broken, syscall.SIGPIPE) // which would otherwise end the process
+	defer signal.Stop(broken)
+	if err := emit(cmd, result, text); err != nil {
+		warn(cmd, "%s, though that could not be printed: %v", text, err)
+	}
+	return nil
 }
 
 // termsFile is a flag that names a file of terms, such as the output of issue --json.

@@ -38,6 +38,9 @@ the issuer the file from "reports". If it is interrupted, run it again.`,
 			return err
 		}
 		reports, err := w.Redeem(cmd.Context(), terms, account)
+		if err != nil && len(reports) > 0 {
+			return fmt.Errorf("made %s, but did not finish: %w", english.Plural(len(reports), "report", ""), err)
+		}
 		if err != nil {
 			return err
 		}

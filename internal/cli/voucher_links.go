@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -72,10 +73,47 @@ finishes the same batch. With --json it prints the terms that other commands tak
 }
 
 // fill issues the order, or finishes it. Its name is on disk before the books have the batch, so no kill issues two.
+// The note is gone from the disk before it succeeds, or a power cut would give the next order these links.
 func (o *order) fill(cmd *cobra.Command, w *voucher.Wallet, path string) error {
+	if err := o.begin(path); err != nil {
+		return err
+	}
 	note := path + orderSuffix
+	batch, err := w.IssueLinks(cmd.Context(), o.Name, o.Value, o.Count)
+	if errors.Is(err, voucher.ErrMalformed) || errors.Is(err, voucher.ErrTooLarge) || errors.Is(err, voucher.ErrLapsed) {
+		return errors.Join(err, os.Remove(note)) // a mistake in the flags must not hold up the corrected command
+	}
+	if err != nil {
+		return err
+	}
+	if config.Exists(path) {
+		err = checkFirstLink(w, batch, path)
+	} else {
+		err = disk.CreatePath(path, 0o600, func(file io.Writer) error { return o.write(cmd, w, batch, file) })
+	}
+	if err == nil {
+		err = removeDrafts(path)
+	}
+	if err == nil {
+		err = os.Remove(note) // of two runs at once, this lets only one succeed
+	}
+	if err != nil {
+		return err
+	}
+	if err := config.SyncDir(filepath.Dir(path)); err != nil {
+		return errors.Join(err, o.writeNote(note)) // so that the next run finishes it
+	}
+	return nil
+}
+
+// begin names the order, as its note does if it has one.
+func (o *order) begin(path string) error {
+	// An earlier run may have failed to sync the note, or its removal.
+	if err := config.SyncDir(filepath.Dir(path)); err != nil {
+		return err
+	}
 	var begun order
-	err := config.ReadJSON(note, &begun)
+	err := config.ReadJSON(path+orderSuffix, &begun)
 	o.Name = begun.Name
 	switch {
 	case err == nil && begun != *o:
@@ -84,22 +122,28 @@ func (o *order) fill(cmd *cobra.Command, w *voucher.Wallet, path string) error {
 		return fmt.Errorf("%s exists, and may hold links that nobody has claimed: choose another file. If an earlier run wrote it, it is whole, and `keelstone voucher terms` prints its terms", path)
 	case errors.Is(err, fs.ErrNotExist):
 		o.Name = rand.Text()
-		err = config.WriteJSON(note, o)
+		return o.writeNote(path + orderSuffix)
 	}
+	return err
+}
+
+func (o *order) writeNote(note string) error {
+	return disk.CreatePath(note, 0o644, func(file io.Writer) error { return json.NewEncoder(file).Encode(o) })
+}
+
+// checkFirstLink makes sure that a file which stands beside a note is that order's.
+func checkFirstLink(w *voucher.Wallet, batch voucher.LinkBatch, path string) error {
+	text, err := config.ReadText(path)
 	if err != nil {
 		return err
 	}
-	batch, err := w.IssueLinks(cmd.Context(), o.Name, o.Value, o.Count)
-	if errors.Is(err, voucher.ErrMalformed) || errors.Is(err, voucher.ErrTooLarge) || errors.Is(err, voucher.ErrLapsed) {
-		return errors.Join(err, os.Remove(note)) // a mistake in the flags must not hold up the corrected command
+	for _, first := range w.Links(batch) {
+		if bytes.HasPrefix(text, []byte(first)) {
+			return nil
+		}
+		break
 	}
-	if err == nil && !config.Exists(path) {
-		err = disk.CreatePath(path, 0o600, func(file io.Writer) error { return o.write(cmd, w, batch, file) })
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(removeDrafts(path), os.Remove(note))
+	return fmt.Errorf("%s does not have the links of the order that was begun: move it away, and run this again", path)
 }
 
 // removeDrafts deletes what killed runs had written of a file, as those links are as good as the file's.

@@ -109,7 +109,7 @@ Exit codes: 0 admitted, 1 false, or for other gates or terms, 3 used, 5 lapsed.`
 				voucher.Value
 				ID string `json:"id"`
 			}{"admitted", pass.Value, pass.ID.String()}
-			return emit(cmd, result, fmt.Sprintf("admit %d of %q", pass.Amount, pass.Text))
+			return emitOnce(cmd, result, fmt.Sprintf("admit %d of %q", pass.Amount, pass.Text))
 		},
 	}
 	network.addFile(cmd)

@@ -74,7 +74,7 @@ Exit codes: 0 paid, 4 nothing was paid, 5 lapsed or too few goods, 6 not settled
 			return err
 		}
 		result := map[string]string{"outcome": "paid", "sale": sale.ID(), "payment": messageText.EncodeToString(payment)}
-		return emit(cmd, result, "paid: "+describeValue(f.price))
+		return emitOnce(cmd, result, "paid: "+describeValue(f.price))
 	})
 }
 

@@ -16,15 +16,16 @@ import { connect, forge, pay, townOf } from "./vouchers.js";
 
 const local = await LocalNetwork.init("--round", "500ms", "--replicas", "1");
 const client = await connect(local, "all", "--rate", "10000");
-const [small, usual, poor, slow] = [
+const [small, usual, poor, half, slow] = [
   await connect(local, "small", "--rate", "20", "--burst", "8"),
   await connect(local, "usual"),
   await connect(local, "poor", "--quota", "2"),
+  await connect(local, "half", "--quota", "34"),
   await connect(local, "slow", "--rate", "2", "--burst", "100"),
 ];
 await local.up();
 after(() => {
-  for (const each of [client, small, usual, poor, slow]) each.close();
+  for (const each of [client, small, usual, poor, half, slow]) each.close();
   return local.stop();
 });
 const { person, stranger } = townOf(client);
@@ -64,6 +65,13 @@ describe("limits", { concurrency: 3 }, () => {
     await phone.sync();
     const states = Array.from({ length: 40 }, () => hashOf(randomUUID()));
     await slow.prove(states, { giveUp: (why, reason) => why === "rate limited" && !reason.includes("other states") });
+  });
+
+  test("a redemption that is half done has not aborted", async () => {
+    const bank = await townOf(half).stranger();
+    const cent = { issuer: bank.issuer, text: "EUR", lapses: 0, amount: 1 };
+    await bank.issue(cent, MAX_LEGS + 4);
+    await assert.rejects(bank.redeem(cent, "shop"), /^VoucherError: unsettled: 1 of its deals/);
   });
 
   test("a small burst stops nothing", async () => {

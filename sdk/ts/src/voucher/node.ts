@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 import { link, lstat, mkdir, readdir, readFile, rename, rm, rmdir } from "node:fs/promises";
-import { basename, dirname, join } from "node:path";
+import { basename, join } from "node:path";
 import { replaceFile, syncFolder, syncName, unless } from "../files.js";
 import { fromHex, hashOf, toHex } from "../verify/bytes.js";
 import { causedBy } from "./errors.js";
@@ -32,6 +32,8 @@ export function folderStore(folder: string): Store {
 /** Reads a seed of 64 hex digits. If the file is not there, it first writes a new seed to it. */
 export async function seedFile(path: string): Promise<Uint8Array> {
   const text = (await readFile(path, "utf8").catch(unless("ENOENT"))) ?? (await createSeed(path));
+  // Each time, since whoever made the file may not have synced its name.
+  await syncName(path).catch(unless("EINVAL", "ENOTSUP"));
   return fromHex(text.replace(/\s/g, ""), `the seed in ${path}`, 32);
 }
 
@@ -42,7 +44,6 @@ async function createSeed(path: string): Promise<string> {
   await link(draft, path)
     .catch(() => renameByClaim(draft, path))
     .finally(() => rm(draft, { force: true }));
-  await syncFolder(dirname(path));
   return readFile(path, "utf8");
 }
 

@@ -1,9 +1,8 @@
 import type { CallOptions } from "../client/options.js";
-import { mapPooled } from "../pool.js";
 import { accountIn, accountOwner } from "./account.js";
 import { type Core, latest } from "./core.js";
 import { encodePayment } from "./encode.js";
-import { demand } from "./errors.js";
+import { demand, hasCode, VoucherError } from "./errors.js";
 import { type History, hasRoom, LONG_HISTORY, outlasts, type Step } from "./history.js";
 import { byId, worth } from "./holdings.js";
 import { isRateLimit } from "./inquiry.js";
@@ -28,15 +27,25 @@ export async function redeem(core: Core, terms: Terms, account: string, options:
   for (let width = 1; alone.length + together.length > 0; width = Math.min(2 * width, MAX_LEGS)) {
     const deals =
       alone.length > 0 ? alone.splice(0, width).map((h) => [h]) : [together.splice(0, mostInOneDeal(together))];
-    const made = await mapPooled(deals, width, (some) => redeemOnce(core, payee, some, options)).catch((error) => {
-      holdings.overLimit ||= isRateLimit(error?.cause);
-      throw error;
-    });
-    reports.push(...made.filter((report) => report !== undefined));
+    const failures = [];
+    for (const made of await Promise.allSettled(deals.map((some) => redeemOnce(core, payee, some, options)))) {
+      if (made.status === "rejected") failures.push(made.reason);
+      else if (made.value) reports.push(made.value);
+    }
+    holdings.overLimit ||= failures.some((error) => isRateLimit(error?.cause));
+    if (failures.length > 0) throw failureOf(failures, reports.length);
   }
   if (reports.length > 0) holdings.overLimit = false;
   demand(free.every(hasRoom), "too_large", LONG_HISTORY);
   return reports;
+}
+
+/** Speaks for the whole call. "aborted" says that nothing was paid, so it stands only if that is true of every deal. */
+function failureOf(failures: readonly Error[], committed: number): unknown {
+  const other = failures.find((error) => !hasCode(error, "aborted"));
+  if (other || committed === 0) return other ?? failures[0];
+  const problem = `${committed} of its deals have committed, and one has aborted: redeem the rest`;
+  return new VoucherError("unsettled", problem, { cause: failures.find((error) => error.cause)?.cause });
 }
 
 /** Counts the first vouchers that fit a deal, and could still be redeemed if it aborted. */
