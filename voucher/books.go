@@ -15,6 +15,7 @@ type books struct {
 	batches map[string]bool // by name
 	issued  map[Terms]map[Serial]uint64
 	linked  map[Terms]map[batchID]LinkBatch
+	damage  error // names the batches that could not be read. A serial that the books lack may be in one
 }
 
 // readBooks takes in the batches that are new to the wallet. Only a listing shows them all, as their writer may die at any moment.
@@ -32,7 +33,20 @@ func (w *Wallet) readBooks(ctx context.Context) error {
 	batches, batchesErr := load(ctx, store, unread(issuedRecord), parseBatch)
 	linked, linkedErr := load(ctx, store, unread(linksRecord), parseLinkBatch)
 	b.add(batches, linked)
-	return cmp.Or(errors.Join(batchesErr, linkedErr), own.problems(ctx))
+	damage := own.problems(ctx)
+	if err := cmp.Or(errors.Join(batchesErr, linkedErr), own.problems(ctx, ErrDamaged)); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.damage = damage
+	return nil
+}
+
+func (b *books) damaged() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.damage
 }
 
 func (b *books) add(batches map[string]*batch, linked map[string]*LinkBatch) {

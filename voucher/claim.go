@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -116,35 +115,4 @@ func (k keys) claimIn(h *history, owner keys, spent proof.Answer) (*payment, err
 		}
 	}
 	return nil, nil
-}
-
-// TakeBack cancels links, so that nobody can claim them. It returns an error for each: nil if it is taken back, now or
-// earlier, ErrClaimed if a wallet was first, and ErrUnsettled if it must be given again. Nothing comes into this wallet.
-func (w *Wallet) TakeBack(ctx context.Context, links ...*Link) []error {
-	outcomes := make([]error, len(links))
-	var spends []proof.SignedSpend
-	var places []int
-	for i, link := range links {
-		var spend proof.SignedSpend
-		h, owner, err := link.open(w.network)
-		if err == nil {
-			key, _ := owner.find(h.owner, h.nonce)
-			spend, err = proof.Sign(w.network, key.Signer, h.source(), takenBack, 0)
-		}
-		if outcomes[i] = err; err == nil {
-			spends, places = append(spends, spend), append(places, i)
-		}
-	}
-	results, err := w.client.SpendAll(ctx, spends)
-	for i, place := range places {
-		switch {
-		case i >= len(results):
-			outcomes[place] = unsettled(err)
-		case results[i].Outcome == client.Conflict:
-			outcomes[place] = ErrClaimed
-		case results[i].Outcome != client.Certified:
-			outcomes[place] = unsettled(errors.Join(err, fmt.Errorf("%v: %s", results[i].Outcome, results[i].Reason)))
-		}
-	}
-	return outcomes
 }

@@ -10,9 +10,9 @@ import (
 
 // failFolderSyncs is for a test that is not parallel.
 func failFolderSyncs(t *testing.T) (with *error) {
-	real, with := disk.SyncFolder, new(error)
+	system, with := disk.SyncFolder, new(error)
 	disk.SyncFolder = func(string) error { return *with }
-	t.Cleanup(func() { disk.SyncFolder = real })
+	t.Cleanup(func() { disk.SyncFolder = system })
 	return with
 }
 

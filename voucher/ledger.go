@@ -107,11 +107,15 @@ func (l *ledger) enterOne(ctx context.Context, p *payment) Entry {
 			lapsed, err = err, nil
 		}
 	}
-	if err == nil && !l.reread && slices.ContainsFunc(p.paid, func(h *history) bool { return l.books.amountOf(h) == 0 }) {
+	unlisted := func(h *history) bool { return l.books.amountOf(h) == 0 }
+	if err == nil && !l.reread && slices.ContainsFunc(p.paid, unlisted) {
 		if err = l.readBooks(ctx); err != nil {
 			err = unsettled(err)
 		}
 		l.reread = err == nil
+	}
+	if damage := l.books.damaged(); err == nil && damage != nil && slices.ContainsFunc(p.paid, unlisted) {
+		err = unsettled(fmt.Errorf("its batch may be one that cannot be read: %w", damage))
 	}
 	if err != nil {
 		return Entry{Err: err}

@@ -31,6 +31,13 @@ func aLapsedVoucherIsDeclined(n *town) {
 	want(n, late.Collect(n.ctx, payment), ErrLapsed)
 	want(n, alice.Submit(n.ctx, payment), nil)
 	n.settled(n.restart(till), brief.Of(2))
+	for _, payer := range []*Wallet{alice, n.restart(alice)} { // the lapse does not change what was paid
+		again, err := payer.Sign(n.ctx, must(ParseInvoice(taken.Invoice())))
+		if want(n, err, nil); !slices.Equal(again, inTime) || payer.Await(n.ctx, again) != nil {
+			n.Error("a payment is not the same after its lapse")
+		}
+	}
+	want(n, n.trySign(n.issuer, late), ErrLapsed)
 }
 
 // throughAbort takes a wallet's one voucher through a deal with some other legs, which the wallet knows to have aborted.
@@ -114,6 +121,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 			"patient":  n.addToken("patient"),
 			"quota":    n.addToken("quota", "--quota", "4"),
 			"half":     n.addToken("half", "--quota", "34"),
+			"mailer":   n.addToken("mailer", "--quota", "5"),
 		}
 		time.Sleep(3 * time.Second)
 		n.client = n.connect(client.Options{Token: tokens["all"]})
@@ -123,7 +131,7 @@ func TestEveryCallEndsWithinItsToken(t *testing.T) {
 		sideBySide(
 			with("shop", aSmallBurstStopsNothing), with("buyer", aSellerCannotLockABuyer), with("holder", aFormerHolderCannotStopAnExport),
 			with("entrance", aFormerHolderCannotStopASale), with("patient", aRepeatedCallGetsFurther), with("quota", aQuotaWearsNoVoucherTwice),
-			with("half", aRedemptionThatIsHalfDoneHasNotAborted),
+			with("half", aRedemptionThatIsHalfDoneHasNotAborted), with("mailer", onlyLiveLinksUseAQuota),
 			with("none", aWithheldProofHoldsUpNoRestore), with("none", aWithheldProofLocksNoVoucher),
 			with("none", aDealThatOnlyAWithheldProofDecidesStaysOpen), with("none", aWithheldProofEndsNoAwait),
 			with("saver", aRationedProofHoldsUpNoOtherVoucher), with("phone", syncGivesWayToASale), with("hoarder", bundlesGrowAgainAfterARationedProof),
@@ -287,6 +295,16 @@ func aRedemptionThatIsHalfDoneHasNotAborted(n *town, limited *client.Client) {
 	if want(n, err, client.ErrRateLimited); len(reports) != 1 || errors.Is(err, ErrAborted) || !errors.Is(err, ErrUnsettled) {
 		n.Errorf("Redeem made %d reports, and says: %v", len(reports), err)
 	}
+}
+
+func onlyLiveLinksUseAQuota(n *town, limited *client.Client) {
+	links := n.links(n.euro.Of(1), 30)
+	want(n, n.wallet().Claim(n.ctx, links[0]), nil)
+	want(n, errors.Join(n.issuer.TakeBack(n.ctx, links[1:25]...)...), nil)
+	n.issuer.client = limited
+	outcomes := n.issuer.TakeBack(n.ctx, links...)
+	want(n, outcomes[0], ErrClaimed)
+	want(n, errors.Join(outcomes[1:]...), nil)
 }
 
 func TestAReportThatCannotBeCheckedFailsAlone(t *testing.T) {

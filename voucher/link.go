@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"iter"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -109,13 +110,14 @@ type Link struct {
 }
 
 // ParseLink reads a link. It may follow an address of the issuer's own, as in
-// https://example.com/claim#keelstone:..., and may have been broken over lines.
+// https://example.com/claim#keelstone:..., and may have been broken over lines. A text with two different links is ErrMalformed.
 func ParseLink(text string) (*Link, error) {
 	if len(text) > MaxSize {
 		return nil, fmt.Errorf("%w: %d bytes cannot be a link", ErrTooLarge, len(text))
 	}
 	parts := strings.Split(strings.Join(strings.Fields(text), ""), linkScheme)
-	data, err := base64.RawURLEncoding.DecodeString(parts[len(parts)-1])
+	last := parts[len(parts)-1]
+	data, err := base64.RawURLEncoding.DecodeString(last)
 	if len(parts) < 2 || err != nil { // the text is a secret, so no error quotes it
 		return nil, fmt.Errorf("%w: a link is %q, and then only letters, digits, - and _; was all of it copied, and nothing more?", ErrMalformed, linkScheme)
 	}
@@ -124,8 +126,14 @@ func ParseLink(text string) (*Link, error) {
 	if err := r.finish(); err != nil {
 		return nil, err
 	}
+	if anyLink.MatchString(strings.ReplaceAll(strings.Join(parts, linkScheme), linkScheme+last, " ")) {
+		return nil, fmt.Errorf("%w: the text has more than one link; give them one at a time", ErrMalformed)
+	}
 	return l, nil
 }
+
+// anyLink finds a link that may have lost its scheme or its end. "S1NM" is its magic.
+var anyLink = regexp.MustCompile(`keelstone:S1NM|S1NM[\w-]{100}`)
 
 // open returns the link's voucher, if its issuer signed it, and the keys that own it.
 func (l *Link) open(network proof.Hash) (*history, keys, error) {

@@ -19,7 +19,7 @@ func TestLinks(t *testing.T) {
 	inTown(t, sideBySide(
 		aLinkIsClaimedSpentAndCredited, aRaceForALinkHasOneWinner, aClaimIsFoundAgainWithOnlyTheSeed, unclaimedLinksAreTakenBack,
 		aClaimDiesAtEachWrite, aLapsedLinkIsNotClaimed, anAlteredLinkIsRefused, linksOfAnotherStoreAreUnissued, aBatchOfLinksIsBackedUp,
-		aWalletListsItsStoreOnlyWhenItMust, aClaimIsFoundAgainOnAPhoneWithAChip,
+		aWalletListsItsStoreOnlyWhenItMust, aClaimIsFoundAgainOnAPhoneWithAChip, aDamagedBatchCostsOnlyItsOwnReports,
 	))
 }
 
@@ -158,9 +158,14 @@ func anAlteredLinkIsRefused(n *town) {
 	for _, text = range n.issuer.Links(must(n.issuer.IssueLinks(n.ctx, "", n.euro.Of(5), 1))) {
 		continue
 	}
-	for _, mailed := range []string{" " + text + "\r\n", text[:70] + "\r\n  " + text[70:], "https://keelstone:8443/claim#" + text} {
+	for _, mailed := range []string{" " + text + "\r\n", text[:70] + "\r\n  " + text[70:], "https://keelstone:8443/claim#" + text, "<" + text + "> " + text} {
 		if got, err := ParseLink(mailed); err != nil || *got != *must(ParseLink(text)) {
 			n.Errorf("a mailed link gives %v", err)
+		}
+	}
+	for _, other := range n.issuer.Links(must(n.issuer.IssueLinks(n.ctx, "other", n.euro.Of(5), 1))) {
+		for _, before := range []string{other, other[:40], other[len(linkScheme):]} {
+			want(n, second(ParseLink(before+"\n"+text)), ErrMalformed)
 		}
 	}
 	alice := n.wallet()
@@ -184,6 +189,32 @@ func linksOfAnotherStoreAreUnissued(n *town) {
 	n.issuer = n.reopen(honest, newMemory())
 	want(n, alice.Claim(n.ctx, n.links(n.euro.Of(5), 2)[0]), nil)
 	want(n, second(honest.Check(n.ctx, n.payAccount(alice, n.euro.Of(5)))), ErrUnissued)
+}
+
+func aDamagedBatchCostsOnlyItsOwnReports(n *town) {
+	alice, store := n.wallet(), storeOf(n.issuer)
+	want(n, alice.Claim(n.ctx, n.links(n.euro.Of(5), 1)[0]), nil)
+	name := store.named(linksRecord)[0]
+	want(n, alice.Claim(n.ctx, n.links(n.tickets.Of(1), 1)[0]), nil)
+	coin, ticket := n.payAccount(alice, n.euro.Of(5)), n.payAccount(alice, n.tickets.Of(1))
+	sound := must(store.Get(n.ctx, "", name))
+	want(n, store.Put(n.ctx, "", name, sound[1:]), nil)
+
+	issuer := n.restart(n.issuer)
+	want(n, second(issuer.GrantPass(n.ctx, must(alice.PassRequest(ticket)), anyTicket)), nil)
+	entries, err := issuer.Books(n.ctx, [][]byte{coin, ticket}, nil)
+	want(n, err, nil)
+	if e := entries[0]; !errors.Is(e.Err, ErrDamaged) || !errors.Is(e.Err, ErrUnsettled) || e.Unissued > 0 || entries[1].Amount != 1 {
+		n.Errorf("the books are %+v", entries)
+	}
+	tally, err := issuer.Tally(n.ctx, n.tickets, [][]byte{ticket})
+	if want(n, err, ErrDamaged); tally.Redeemed["shop"] != 1 {
+		n.Errorf("the tally is %+v", tally)
+	}
+	want(n, store.Put(n.ctx, "", name, sound), nil)
+	if tally = must(issuer.Tally(n.ctx, n.euro, [][]byte{coin})); tally.Redeemed["shop"] != 5 {
+		n.Errorf("with the batch put back, the tally is %+v", tally)
+	}
 }
 
 func aBatchOfLinksIsBackedUp(n *town) {

@@ -12,16 +12,17 @@ import (
 )
 
 // Sign returns the payment of an invoice, for the payee's Collect. Signing an invoice again returns the same payment, even
-// after a crash or on another device with the same store, or an error once that is known to have aborted. Devices that
+// after a crash or a lapse, or on another device with the same store, or an error once that is known to have aborted. Devices that
 // cannot see each other's records may make different payments, of which the network lets at most one commit.
 // The vouchers are locked until Submit, Await or Sync sees that the payment can no longer spend them.
 //
 // It needs the store. It needs the network only to check goods, or to learn of a new committee.
 func (w *Wallet) Sign(ctx context.Context, invoice *Invoice) (payment []byte, err error) {
-	if err := w.checkInvoice(ctx, invoice); err != nil {
-		return nil, err
+	unfit := w.checkInvoice(ctx, invoice)
+	if unfit != nil && !errors.Is(unfit, ErrLapsed) {
+		return nil, unfit
 	}
-	p, err := w.answer(ctx, invoice.bill)
+	p, err := w.answer(ctx, invoice.bill, unfit)
 	if err != nil {
 		return nil, w.unlessRival(ctx, &invoice.bill, err, false)
 	}
@@ -53,7 +54,8 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 }
 
 // answer returns the wallet's one live payment of a bill, which is in the store by then.
-func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
+// A lapse forbids only a new one: an earlier one may have committed in time.
+func (w *Wallet) answer(ctx context.Context, b bill, lapsed error) (*payment, error) {
 	if w.mayBeSigned(ctx, &b) {
 		if err := w.readPayments(ctx, &b); err != nil {
 			return nil, err
@@ -68,6 +70,9 @@ func (w *Wallet) answer(ctx context.Context, b bill) (*payment, error) {
 	p, err := w.earlier(ctx, &b)
 	if p != nil || err != nil {
 		return p, err
+	}
+	if lapsed != nil {
+		return nil, lapsed
 	}
 	paid, err := w.reserve(&b, b.price, MaxLegs-len(b.offered), func(picked int) int { return picked + len(b.offered) })
 	if err != nil {

@@ -97,6 +97,7 @@ type Tally struct {
 
 // Tally checks tills' reports as Check does, and sets them against all that this wallet has issued on some terms.
 // It keeps nothing, so give it every report so far. One that is given twice counts once.
+// With ErrDamaged it still returns the tally, which leaves out the batches that the error names, and their reports as ErrUnsettled.
 func (w *Wallet) Tally(ctx context.Context, terms Terms, reports [][]byte) (*Tally, error) {
 	if err := terms.checkIssuer(w.Issuer()); err != nil {
 		return nil, err
@@ -121,7 +122,7 @@ func (w *Wallet) Tally(ctx context.Context, terms Terms, reports [][]byte) (*Tal
 			delete(t.Unredeemed, serial)
 		}
 	}
-	return t, nil
+	return t, w.books.damaged()
 }
 
 func (t *Tally) count(c Credit) {

@@ -90,6 +90,7 @@ type networkFlags struct {
 	path    string
 	options client.Options
 	timeout *pflag.Flag
+	patient bool // without --timeout, a list of requests waits for the token's rate however long that takes
 }
 
 // addFile adds --network alone, for a command that works offline.
@@ -133,7 +134,9 @@ func (f *networkFlags) connect() (*proof.Network, *client.Client, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	f.options.Timeout = cmp.Or(f.options.Timeout, client.DefaultTimeout(network))
+	if !f.patient {
+		f.options.Timeout = cmp.Or(f.options.Timeout, client.DefaultTimeout(network))
+	}
 	if f.options.Token == "" {
 		f.options.Token = os.Getenv(tokenVariable)
 	}

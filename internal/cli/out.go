@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/asn1"
 	"errors"
 	"fmt"
@@ -33,50 +34,71 @@ func (o proofOut) reserveStdout(cmd *cobra.Command) {
 
 // check refuses, before anything is sent, a file that cannot or must not be written.
 func (o proofOut) check() error {
+	old, err := o.replaced()
+	if err == nil && reportText.Match(old) {
+		return fmt.Errorf("%s holds reports of sales, which --out would destroy: choose another file", o)
+	}
+	return err
+}
+
+// replaced is check for a command that keeps reports. It returns the text that a write would replace.
+func (o proofOut) replaced() (old []byte, err error) {
 	if o == "" || o.ownStream() != nil {
-		return nil
+		return nil, nil
 	}
 	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
-		return fmt.Errorf("cannot write %s: its folder does not exist", o)
+		return nil, fmt.Errorf("cannot write %s: its folder does not exist", o)
 	}
 	info, err := os.Stat(string(o))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return mayCreate(string(o))
+		return nil, mayCreate(string(o))
 	case err != nil:
-		return err
+		return nil, err
 	case info.Mode()&fs.ModeNamedPipe != 0: // to open and close it would end its reader
-		return nil
+		return nil, nil
 	case !o.replaces(info):
-		return o.appendBytes(nil)
+		return nil, o.appendBytes(nil)
 	}
 	target, err := filepath.EvalSymlinks(string(o))
 	if err == nil {
 		err = mayCreate(target)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file, err := os.OpenFile(string(o), os.O_RDWR, 0) // replacing it would pass over its permissions
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file.Close()
-	old, err := config.ReadText(string(o))
-	if err != nil {
-		return err
+	if old, err = config.ReadText(string(o)); err != nil {
+		return nil, err
 	}
-	if holdsKey(old) {
-		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
+	if what := irreplaceable(target, old); what != "" {
+		return nil, fmt.Errorf("%s %s, which --out would destroy: choose another file", o, what)
 	}
-	if linkText.Match(old) {
-		return fmt.Errorf("%s holds vouchers' links, which --out would destroy: choose another file", o)
-	}
-	if _, err := proof.LoadNetwork(string(o)); err == nil {
-		return fmt.Errorf("%s is a network file, which --out would destroy: choose another file", o)
-	}
-	return nil
+	return old, nil
 }
+
+// irreplaceable says why a file may be the only copy of something, if it may.
+func irreplaceable(path string, text []byte) string {
+	_, notNetwork := proof.LoadNetwork(path)
+	absolute, _ := filepath.Abs(path) // or it matches nothing
+	switch {
+	case holdsKey(text) || holdsKey(bytes.Join(bytes.Fields(text), nil)): // a seed may be written in groups
+		return "holds a private key"
+	case linkText.Match(text):
+		return "holds vouchers' links"
+	case recordPath.MatchString(absolute):
+		return "is a wallet's record"
+	case notNetwork == nil:
+		return "is a network file"
+	}
+	return ""
+}
+
+var recordPath = regexp.MustCompile(`/[0-9a-f]{32}/[a-z]{1,2}[0-9a-f]{32}[0-9a-z]*$`)
 
 // ownStream returns standard output or standard error, if that is the file.
 func (o proofOut) ownStream() *os.File {

@@ -24,10 +24,12 @@ import (
 
 func init() {
 	register(groupUse, func() *cobra.Command {
-		return newGroupCommand("voucher", "Issue, claim, pay with and account for vouchers",
+		group := newGroupCommand("voucher", "Issue, claim, pay with and account for vouchers",
 			newIssueCommand(), newTermsCommand(), newClaimCommand(), newTakeBackCommand(), newBalanceCommand(), newExportVoucherCommand(),
 			newCollectCommand(), newPayCommand(), newRedeemCommand(), newReportsCommand(), newBooksCommand(),
 			newRequestPassCommand(), newGrantPassCommand(), newAdmitCommand())
+		refuseRepeats(group, "links", "list")
+		return group
 	})
 }
 
@@ -43,7 +45,7 @@ var voucherExits = []struct {
 
 // withWallet gives cmd its --network and --wallet flags, and runs work on that wallet.
 func withWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) error) *cobra.Command {
-	var network networkFlags
+	network := networkFlags{patient: true}
 	network.add(cmd)
 	dir := cmd.Flags().String("wallet", "", "the wallet's `folder`, which is made if it is missing")
 	require(cmd, "wallet")
@@ -68,15 +70,48 @@ func withWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) 
 
 // withOldWallet is withWallet for work that a new wallet cannot do. There a mistyped folder would pass for one with no sales, or no debts.
 func withOldWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) error) *cobra.Command {
-	run, dir := withWallet(cmd, work).RunE, cmd.Flags().Lookup("wallet")
-	dir.Usage = "the wallet's `folder`"
+	run := withWallet(cmd, work).RunE
+	cmd.Flags().Lookup("wallet").Usage = "the wallet's `folder`"
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if path := filepath.Join(dir.Value.String(), "seed"); !config.Exists(path) {
-			return fmt.Errorf("%s is missing: check --wallet, or put your copy of the seed back", path)
+		if path := inWallet(cmd, "seed"); !config.Exists(path) {
+			return fmt.Errorf("%s is missing: check --wallet, or put back your copy of the wallet's seed and store", path)
 		}
 		return run(cmd, args)
 	}
 	return cmd
+}
+
+func inWallet(cmd *cobra.Command, name string) string {
+	return filepath.Join(cmd.Flags().Lookup("wallet").Value.String(), name)
+}
+
+// withIssuersWallet is withOldWallet for work that needs the books. With the seed alone, every true voucher would be called unissued.
+func withIssuersWallet(cmd *cobra.Command, work func(w *voucher.Wallet, args []string) error) *cobra.Command {
+	return withOldWallet(cmd, func(w *voucher.Wallet, args []string) error {
+		if path := inWallet(cmd, "store"); !config.Exists(path) {
+			return fmt.Errorf("%s is missing, and it lists what was issued: check --wallet, or put your copy of it back", path)
+		}
+		return work(w, args)
+	})
+}
+
+// syncWallet tells damage, which costs only the records that it names, from a failure that leaves the wallet unknown.
+func syncWallet(cmd *cobra.Command, w *voucher.Wallet) (open int, damage, err error) {
+	if open, err = w.Sync(cmd.Context()); !errors.Is(err, voucher.ErrDamaged) {
+		return open, nil, err
+	}
+	damage = fmt.Errorf("%w\nThe rest of the wallet is used. Put back a sound copy of that file, or give it up by moving it out of the store", err)
+	warn(cmd, "%v", damage)
+	return open, damage, nil
+}
+
+// emitDespite prints the result of work that has left some of its input out, as standard error has said, and then fails.
+func emitDespite(cmd *cobra.Command, problem error, result map[string]any, text string) error {
+	if problem == nil {
+		return emit(cmd, result, text)
+	}
+	result["error"] = problem.Error()
+	return errors.Join(emit(cmd, result, text), exitCode(1))
 }
 
 // walletSeed makes a seed only for a new wallet. Beside a store, a new one would show an empty wallet in place of a lost one.

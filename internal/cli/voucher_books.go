@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +14,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/voucher"
 )
 
@@ -34,7 +31,8 @@ the issuer the file from "reports". If it is interrupted, run it again.`,
 	cmd.Flags().StringVar(&account, "account", "", "the `name` to be credited")
 	require(cmd, "terms", "account")
 	return withOldWallet(cmd, func(w *voucher.Wallet, _ []string) error {
-		if _, err := w.Sync(cmd.Context()); err != nil {
+		_, damage, err := syncWallet(cmd, w)
+		if err != nil {
 			return err
 		}
 		reports, err := w.Redeem(cmd.Context(), terms, account)
@@ -47,7 +45,7 @@ the issuer the file from "reports". If it is interrupted, run it again.`,
 		if slices.ContainsFunc(w.Vouchers(), func(v voucher.Voucher) bool { return v.Terms == terms }) {
 			return fmt.Errorf("%w: some vouchers are locked by an earlier payment, for up to a minute or 60 rounds, whichever is longer", voucher.ErrUnsettled)
 		}
-		return emit(cmd, map[string]int{"reports": len(reports)}, fmt.Sprintf("made %d reports", len(reports)))
+		return emitDespite(cmd, damage, map[string]any{"reports": len(reports)}, fmt.Sprintf("made %d reports", len(reports)))
 	})
 }
 
@@ -57,17 +55,18 @@ func newReportsCommand() *cobra.Command {
 		Use:   "reports --network F --wallet DIR --out FILE",
 		Short: "Write a wallet's payments to accounts, for their issuer's books",
 		Long: `Settles the payments that have ended, and writes one report a line. It writes them all
-each time, as the books count a repeat only once.`,
+each time, as the books count a repeat only once. If FILE already has reports it keeps
+them, since it may be their last copy, and adds the others.`,
 		Example: `  keelstone voucher reports --network net --wallet till --out shop-7.txt`,
 	}
 	out.add(cmd)
 	cmd.Flags().Lookup("out").Usage = "write the reports to this `file`"
 	require(cmd, "out")
 	return withOldWallet(cmd, func(w *voucher.Wallet, _ []string) error {
-		if err := out.check(); err != nil {
+		if _, err := out.replaced(); err != nil {
 			return err
 		}
-		open, err := w.Sync(cmd.Context())
+		open, damage, err := syncWallet(cmd, w)
 		if err != nil {
 			return err
 		}
@@ -75,17 +74,48 @@ each time, as the books count a repeat only once.`,
 		if err != nil {
 			return err
 		}
-		var lines []byte
-		receipts = slices.DeleteFunc(receipts, func(r voucher.Receipt) bool { return !r.Paid || r.RedeemedFor == "" })
+		var reports []string
 		for _, r := range receipts {
-			lines = append(messageText.AppendEncode(lines, r.Payment), '\n')
+			if r.Paid && r.RedeemedFor != "" {
+				reports = append(reports, messageText.EncodeToString(r.Payment))
+			}
 		}
-		if err := out.writeBytes(lines); err != nil {
+		kept, err := addReports(out, reports)
+		if err != nil {
 			return err
 		}
-		return emit(cmd, map[string]int{"reports": len(receipts), "open_payments": open},
-			fmt.Sprintf("wrote %s to %s; %s not settled yet", english.Plural(len(receipts), "report", ""), out, english.Plural(open, "payment", "")))
+		text := fmt.Sprintf("wrote %s to %s", english.Plural(len(reports), "report", ""), out)
+		if kept > 0 {
+			text += fmt.Sprintf(", and kept %d there that this wallet does not have", kept)
+		}
+		return emitDespite(cmd, damage, map[string]any{"reports": len(reports), "kept": kept, "open_payments": open},
+			fmt.Sprintf("%s; %s not settled yet", text, english.Plural(open, "payment", "")))
 	})
+}
+
+// addReports writes reports after those that the file has, and counts the others there. A wallet that
+// was restored, or another till's, lacks some sales, and nothing shows that the issuer has had those.
+func addReports(out proofOut, reports []string) (kept int, err error) {
+	text, err := out.replaced()
+	if err != nil {
+		return 0, err
+	}
+	others := map[string]bool{}
+	for _, report := range reportText.FindAll(text, -1) {
+		others[string(report)] = true
+	}
+	if len(others) == 0 {
+		text = nil
+	} else if !bytes.HasSuffix(text, []byte("\n")) {
+		text = append(text, '\n')
+	}
+	for _, report := range reports {
+		if !others[report] {
+			text = append(append(text, report...), '\n')
+		}
+		delete(others, report)
+	}
+	return len(others), out.writeBytes(text)
 }
 
 func newBooksCommand() *cobra.Command {
@@ -97,36 +127,26 @@ func newBooksCommand() *cobra.Command {
 for each sale, however often it was reported, and one for each line that is not credited.
 It keeps nothing, so give it all the reports so far. It prints each account's total.
 
-Exit codes: 0 every report is judged, 6 some could not be checked yet (run it again).`,
+Exit codes: 0 every report is judged, 1 some could not be read (the table has the rest),
+6 some could not be checked yet (run it again).`,
 		Example: `  keelstone voucher books --network net --wallet bank --out books.csv shop-7.txt shop-8.txt`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	out.add(cmd)
 	cmd.Flags().Lookup("out").Usage = "write the table to this `file`"
 	require(cmd, "out")
-	return withOldWallet(cmd, func(w *voucher.Wallet, paths []string) error {
+	return withIssuersWallet(cmd, func(w *voucher.Wallet, paths []string) error {
 		if err := out.check(); err != nil {
 			return err
 		}
-		if holdsReports(string(out)) {
-			return fmt.Errorf("%s holds reports, which --out would destroy: choose another file", out)
-		}
-		var reports [][]byte
-		var places []string
+		// One shop's bad line must not hold up the others' money, so it gets a row like any false report.
+		var read reportFiles
 		for _, path := range paths {
-			// One shop's bad line must not hold up the others' money, so it gets a row like any false report.
-			read, numbers, err := readLines(path, func(line string) ([]byte, error) {
-				report, _ := parseMessage("a report", line)
-				return report, nil
-			})
-			if err != nil {
+			if err := read.add(path); err != nil {
 				return err
 			}
-			reports = append(reports, read...)
-			for _, number := range numbers {
-				places = append(places, fmt.Sprintf("%s:%d", path, number))
-			}
 		}
+		reports, places := read.reports, read.places
 		shown := newProgress(cmd)
 		entries, err := w.Books(cmd.Context(), reports, func(done int) { shown.step("checking reports", float64(done)/float64(len(reports))) })
 		if shown.clear(); err != nil {
@@ -135,20 +155,9 @@ Exit codes: 0 every report is judged, 6 some could not be checked yet (run it ag
 		if err := out.writeBytes(booksTable(entries, places)); err != nil {
 			return err
 		}
-		return reportBooks(cmd, entries, string(out))
+		return reportBooks(cmd, entries, read.unreadable(entries), string(out))
 	})
 }
-
-// holdsReports catches "--out *.txt", where the table's name was left out.
-func holdsReports(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return false
-	}
-	text, _ := config.ReadText(path) // check has read it
-	return reportText.Match(text)
-}
-
-var reportText = regexp.MustCompile(`(?m)^S1NQ[\w-]{100}`) // a payment begins with "KSP"
 
 func booksTable(entries []voucher.Entry, places []string) []byte {
 	rows := [][]string{{"report", "key", "time", "account", "text", "lapses", "owed", "late", "unissued", "serials", "sale", "problem"}}
@@ -186,7 +195,7 @@ func asText(cell string) string {
 	return cell
 }
 
-func reportBooks(cmd *cobra.Command, entries []voucher.Entry, path string) error {
+func reportBooks(cmd *cobra.Command, entries []voucher.Entry, unreadable error, path string) error {
 	type total struct {
 		Account string `json:"account"`
 		voucher.Value
@@ -196,6 +205,7 @@ func reportBooks(cmd *cobra.Command, entries []voucher.Entry, path string) error
 		Sales     int     `json:"sales"`
 		Refused   int     `json:"refused"`
 		Unsettled int     `json:"unsettled"`
+		Error     string  `json:"error,omitempty"`
 	}{Owed: []total{}}
 	owed := map[string]total{}
 	for _, e := range entries {
@@ -220,8 +230,13 @@ func reportBooks(cmd *cobra.Command, entries []voucher.Entry, path string) error
 	}
 	fmt.Fprintf(&text, "wrote %s: %s credited in full, %s refused in whole or part, %d not checked yet",
 		path, english.Plural(result.Sales, "sale", ""), english.Plural(result.Refused, "report", ""), result.Unsettled)
-	if err := emit(cmd, result, text.String()); err != nil || result.Unsettled == 0 {
-		return err
+	var code error
+	if unreadable != nil {
+		warn(cmd, "%v", unreadable)
+		result.Error, code = unreadable.Error(), exitCode(1)
 	}
-	return voucherExits[0].code
+	if result.Unsettled > 0 {
+		code = voucherExits[0].code
+	}
+	return errors.Join(emit(cmd, result, text.String()), code)
 }

@@ -167,7 +167,7 @@ func (u *unlucky) try(d *frailDisk, faulty bool, input io.Reader, format string,
 		left = d.synced
 	}
 	if left != nil {
-		must0(d.restore(left, d.root))
+		u.must(d.restore(left, d.root))
 	}
 	return code, result
 }
@@ -194,22 +194,25 @@ func (u *unlucky) require(holds bool, format string, a ...any) {
 	}
 }
 
-func must0(err error) {
+func (u *unlucky) must(err error) {
 	if err != nil {
 		panic(storyFailure(err.Error()))
 	}
 }
 
 // order issues two links into a file, which it then deletes, as a back end does once it has mailed them.
-func (u *unlucky) order(bank *frailDisk) (links []string) {
+func (u *unlucky) order(bank *frailDisk, mailed []string) (links []string) {
 	const issue = "issue --wallet @a/bank --text EUR --amount 500 --count 2 --links @links.txt"
 	if code, _ := u.try(bank, true, nil, issue); code != 0 {
+		if text, _ := os.ReadFile(bank.root + "/links.txt"); len(mailed) > 0 && bytes.HasPrefix(text, []byte(mailed[0])) {
+			u.must(os.Remove(bank.root + "/links.txt")) // the power cut has undone the back end's own deletion
+		}
 		code, result := u.try(bank, false, nil, issue)
 		u.require(code == 0 || u.fault == killed && strings.Contains(fmt.Sprint(result), "it is whole"), "issue ends with %v", result)
-		must0(bank.restore(bank.synced, bank.root))
+		u.must(bank.restore(bank.synced, bank.root))
 	}
 	text, err := os.ReadFile(bank.root + "/links.txt")
-	must0(errors.Join(err, os.Remove(bank.root+"/links.txt")))
+	u.must(errors.Join(err, os.Remove(bank.root+"/links.txt")))
 	return strings.Fields(string(text))
 }
 
@@ -235,27 +238,28 @@ func (u *unlucky) guard(story func()) {
 func (u *unlucky) story(newDisk func(name string) *frailDisk) {
 	name := fmt.Sprint(u.fault, u.at)
 	bank, phone, till, gate := newDisk(name+"bank"), newDisk(name+"phone"), newDisk(name+"till"), newDisk(name+"gate")
-	links := slices.Concat(u.order(bank), u.order(bank))
+	links := u.order(bank, nil)
+	links = append(links, u.order(bank, links)...)
 	batches, _ := filepath.Glob(bank.root + "/a/bank/store/*/l*[^p]")
 	u.require(len(slices.Compact(slices.Sorted(slices.Values(links)))) == 4 && len(batches) == 2, "two orders made %d batches, and the links %q", len(batches), links)
 
 	terms, mailed, invoice := u.path(name+".json"), u.path(name+".txt"), u.path(name+".invoice")
 	claimed, _ := json.Marshal(u.finish(phone, "claim --wallet @w %s", links[0]))
-	must0(errors.Join(os.WriteFile(terms, claimed, 0o600), os.WriteFile(mailed, []byte(strings.Join(links, "\n")), 0o600)))
+	u.must(errors.Join(os.WriteFile(terms, claimed, 0o600), os.WriteFile(mailed, []byte(strings.Join(links, "\n")), 0o600)))
 	back := u.finish(bank, "take-back --wallet @a/bank --links %s", mailed)
 	u.require(back["taken_back"] == 3.0 && len(back["claimed"].([]any)) == 1, "take-back gave %v", back)
 	held := u.finish(phone, "balance --wallet @w")["vouchers"].([]any)
 	u.require(len(held) == 1, "the phone has %v", held)
 	u.finish(phone, "export --wallet @w --id %s --out @one", held[0].(object)["id"])
 	_, err := os.Stat(phone.root + "/one")
-	must0(err)
+	u.must(err)
 
 	var payment any
 	price := "--terms " + terms + " --amount 370 --account shop"
 	pay := onDemand(func() string {
 		u.guard(func() {
 			text, err := os.ReadFile(till.root + "/invoice")
-			must0(errors.Join(err, os.WriteFile(invoice, text, 0o600)))
+			u.must(errors.Join(err, os.WriteFile(invoice, text, 0o600)))
 			payment = u.finish(phone, "pay --wallet @w %s %s", price, invoice)["payment"]
 		})
 		return fmt.Sprintln(payment)

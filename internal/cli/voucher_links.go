@@ -12,8 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,8 +30,6 @@ type order struct {
 }
 
 const orderSuffix = ".unfinished"
-
-var linkText = regexp.MustCompile(`keelstone:S1NM`) // a link begins with "KSL"
 
 func newIssueCommand() *cobra.Command {
 	o := order{Version: 1}
@@ -119,7 +115,7 @@ func (o *order) begin(path string) error {
 	case err == nil && begun != *o:
 		return fmt.Errorf("%s was begun with %d links for %s: run that command again to finish it", path, begun.Count, describeValue(begun.Value))
 	case errors.Is(err, fs.ErrNotExist) && config.Exists(path):
-		return fmt.Errorf("%s exists, and may hold links that nobody has claimed: choose another file. If an earlier run wrote it, it is whole, and `keelstone voucher terms` prints its terms", path)
+		return fmt.Errorf("%s exists, and may hold links that nobody has claimed: choose another file. If an earlier run wrote it, it is whole, and `keelstone voucher terms` prints its terms. After a power cut it may be one that you have mailed and deleted", path)
 	case errors.Is(err, fs.ErrNotExist):
 		o.Name = rand.Text()
 		return o.writeNote(path + orderSuffix)
@@ -182,16 +178,13 @@ func newTermsCommand() *cobra.Command {
 make a link with any text, so use a file of your own, or from an issuer that you trust.`,
 		Example: `  keelstone voucher terms --links links.txt --json > euro.json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			text, err := config.ReadText(path)
-			if err != nil {
-				return err
+			for link, err := range readLinks(path) {
+				if err != nil {
+					return err
+				}
+				return emit(cmd, link.Value, describeValue(link.Value))
 			}
-			first, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
-			link, err := voucher.ParseLink(string(first))
-			if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-			return emit(cmd, link.Value, describeValue(link.Value))
+			return fmt.Errorf("%s has no link", path)
 		},
 	}
 	cmd.Flags().StringVar(&path, "links", "", "a `file` with one link a line")
@@ -230,79 +223,5 @@ Exit codes: 0 claimed, 3 another wallet was first or it was taken back, 5 lapsed
 			Serial string `json:"serial"`
 		}{"claimed", link.Value, link.Serial.String()}
 		return emit(cmd, result, "claimed "+describeValue(link.Value))
-	})
-}
-
-func argumentOrInput(cmd *cobra.Command, argument string) (string, error) {
-	if argument != "-" {
-		return argument, nil
-	}
-	text, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 2*voucher.MaxSize))
-	if err == nil {
-		text, err = config.PlainText(text)
-	}
-	return string(text), err
-}
-
-// readLines parses each line of a file that is not blank.
-func readLines[T any](path string, parse func(string) (T, error)) (items []T, numbers []int, err error) {
-	text, err := config.ReadText(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	number := 0
-	for line := range strings.Lines(string(text)) {
-		if number++; strings.TrimSpace(line) == "" {
-			continue
-		}
-		item, err := parse(line)
-		if err != nil {
-			return nil, nil, fmt.Errorf("%s, line %d: %w", path, number, err)
-		}
-		items, numbers = append(items, item), append(numbers, number)
-	}
-	return items, numbers, nil
-}
-
-func newTakeBackCommand() *cobra.Command {
-	var path string
-	cmd := &cobra.Command{
-		Use:   "take-back --network F --wallet DIR --links FILE",
-		Short: "Cancel the links in a file that nobody has claimed",
-		Long: `Each link takes one spend of the token's rate and quota. Running it again is safe,
-and gives the same counts. With --json, "claimed" lists the serials that wallets have.
-
-Exit codes: 0 each link is taken back or claimed, 6 some are not settled (run it again).`,
-		Example: `  keelstone voucher take-back --network net --wallet bank --links links.txt`,
-	}
-	cmd.Flags().StringVar(&path, "links", "", "a `file` with one link a line")
-	require(cmd, "links")
-	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
-		links, numbers, err := readLines(path, voucher.ParseLink)
-		if err != nil {
-			return err
-		}
-		result := struct {
-			TakenBack int      `json:"taken_back"`
-			Claimed   []string `json:"claimed"`
-		}{Claimed: []string{}}
-		shown, done := newProgress(cmd), 0
-		defer shown.clear()
-		for some := range slices.Chunk(links, 20_000) {
-			for i, err := range w.TakeBack(cmd.Context(), some...) {
-				switch {
-				case err == nil:
-					result.TakenBack++
-				case errors.Is(err, voucher.ErrClaimed):
-					result.Claimed = append(result.Claimed, some[i].Serial.String())
-				default:
-					return fmt.Errorf("%s, line %d: %w; the links before it are done", path, numbers[done+i], err)
-				}
-			}
-			done += len(some)
-			shown.step("taking links back", float64(done)/float64(len(links)))
-		}
-		shown.clear()
-		return emit(cmd, result, fmt.Sprintf("%d links are taken back, and %d had been claimed", result.TakenBack, len(result.Claimed)))
 	})
 }

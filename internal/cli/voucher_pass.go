@@ -62,7 +62,7 @@ Exit codes: 0 granted, 4 the check-in failed, 5 lapsed, 6 not settled (run it ag
 	cmd.Flags().Uint64Var(&ticket.Amount, "amount", 1, "the ticket's `amount`")
 	cmd.Flags().StringArrayVar(&groups, "group", nil, "the `name` of a group of gates at which it is good (may be repeated)")
 	require(cmd, "terms", "group")
-	return withOldWallet(cmd, func(w *voucher.Wallet, args []string) error {
+	return withIssuersWallet(cmd, func(w *voucher.Wallet, args []string) error {
 		data, err := messageArgument(cmd, "a request", args[0])
 		if err == nil {
 			data, err = w.GrantPass(cmd.Context(), data, func(v voucher.Value, group string) bool { return v == ticket && slices.Contains(groups, group) })

@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"bufio"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -62,11 +59,17 @@ Exit codes: 0 paid, 4 nothing was paid, 5 lapsed or too few goods, 6 not settled
 		if err := proofOut(path).check(); err != nil {
 			return err
 		}
+		input := openInput(cmd) // before anyone can have a payment to paste
+		defer input.restore()
 		if err := proofOut(path).writeBytes([]byte(messageText.EncodeToString(sale.Invoice()) + "\n")); err != nil {
 			return err
 		}
 		warn(cmd, "wrote %s; waiting for the payment on standard input", path)
-		payment, err := awaitPayment(ctx, cmd.InOrStdin())
+		line, err := input.read(ctx, oneLine)
+		if err != nil {
+			return err
+		}
+		payment, err := parseMessage("a payment", line)
 		if err == nil {
 			err = sale.Collect(ctx, payment)
 		}
@@ -83,27 +86,12 @@ func (f *tradeFlags) begin(cmd *cobra.Command, w *voucher.Wallet, account string
 	case cmd.Flags().Changed("account"):
 		return w.InvoiceTo(ctx, f.price, account)
 	case cmd.Flags().Changed("goods"):
-		if _, err := w.Sync(ctx); err != nil {
+		if _, _, err := syncWallet(cmd, w); err != nil {
 			return nil, err
 		}
 		return w.Offer(ctx, f.goods, f.price)
 	default:
 		return w.Invoice(ctx, f.price)
-	}
-}
-
-// awaitPayment reads a line, unless the command is interrupted first.
-func awaitPayment(ctx context.Context, input io.Reader) ([]byte, error) {
-	read := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(io.LimitReader(input, 2*voucher.MaxSize)).ReadString('\n') // one that is cut short does not parse
-		read <- line
-	}()
-	select {
-	case line := <-read:
-		return parseMessage("a payment", line)
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }
 
@@ -139,7 +127,7 @@ was paid (ask for a new invoice), 5 lapsed or not enough vouchers, 6 not settled
 		}
 		payment, err := w.Sign(ctx, invoice)
 		if errors.Is(err, voucher.ErrFunds) { // the last payment's change may be waiting
-			if _, err = w.Sync(ctx); err == nil {
+			if _, _, err = syncWallet(cmd, w); err == nil {
 				payment, err = w.Sign(ctx, invoice)
 			}
 		}

@@ -39,33 +39,31 @@ rounds. With --json, "up_to_date" is false until then.`,
 		Example: `  keelstone voucher balance --network net --wallet alice`,
 	}
 	return withWallet(cmd, func(w *voucher.Wallet, _ []string) error {
-		open, err := w.Sync(cmd.Context())
+		open, damage, err := syncWallet(cmd, w)
 		if err != nil {
 			return fmt.Errorf("the balance is not known: %w", err)
 		}
-		result := struct {
-			Balances []voucher.Value `json:"balances"`
-			Vouchers []voucherResult `json:"vouchers"`
-			Open     int             `json:"open_payments"`
-			UpToDate bool            `json:"up_to_date"`
-		}{[]voucher.Value{}, []voucherResult{}, open, w.UpToDate()}
-		seen := map[voucher.Terms]bool{}
+		balances, vouchers, seen := []voucher.Value{}, []voucherResult{}, map[voucher.Terms]bool{}
 		for _, v := range w.Vouchers() {
-			if result.Vouchers = append(result.Vouchers, newVoucherResult(v)); !seen[v.Terms] {
-				seen[v.Terms], result.Balances = true, append(result.Balances, v.Of(w.Balance(v.Terms)))
+			if vouchers = append(vouchers, newVoucherResult(v)); !seen[v.Terms] {
+				seen[v.Terms], balances = true, append(balances, v.Of(w.Balance(v.Terms)))
 			}
 		}
-		slices.SortFunc(result.Balances, func(a, b voucher.Value) int {
+		slices.SortFunc(balances, func(a, b voucher.Value) int {
 			return cmp.Or(strings.Compare(a.Text, b.Text), bytes.Compare(a.Issuer[:], b.Issuer[:]), cmp.Compare(a.Lapses, b.Lapses))
 		})
 		var text strings.Builder
-		for _, v := range result.Balances {
+		for _, v := range balances {
 			fmt.Fprintln(&text, describeValue(v))
+		}
+		if damage != nil {
+			fmt.Fprintln(&text, "what is in the damaged records is left out")
 		}
 		if open > 0 {
 			fmt.Fprintf(&text, "%d payments have yet to end, and their vouchers are left out\n", open)
 		}
-		return emit(cmd, result, cmp.Or(text.String(), "the wallet is empty"))
+		result := map[string]any{"balances": balances, "vouchers": vouchers, "open_payments": open, "up_to_date": w.UpToDate()}
+		return emitDespite(cmd, damage, result, cmp.Or(text.String(), "the wallet is empty"))
 	})
 }
 

@@ -55,6 +55,9 @@ test("a link has one winner, who finds its claim again with only the seed", asyn
   await withChip.claim(first);
   assert.equal(withChip.balance(ticket), 1);
 
+  for (const before of [first, first.slice(0, 40), first.slice(10)])
+    await assert.rejects(restored.claim(`${before}\n${second}`), { code: "malformed" });
+  assert.deepEqual(parseLink(`<${second}> ${second}`), parseLink(second));
   await assert.rejects(restored.claim(second.slice(0, -9)), { code: "malformed" });
   await assert.rejects(restored.claim(`${second.slice(0, 20)}${first.slice(20)}`), { code: "counterfeit" });
   assert.equal((await issuer("take-back", "--links", file)).taken_back, 1);

@@ -8,11 +8,11 @@ import { OwnerKey } from "../src/verify/keys.js";
 import { Deal } from "../src/voucher/deal.js";
 import { encodeVoucher } from "../src/voucher/encode.js";
 import { after as output, sourceOf } from "../src/voucher/history.js";
-import { MAX_HISTORY, MAX_LEGS, verifyVoucher } from "../src/voucher/index.js";
+import { MAX_HISTORY, MAX_LEGS, newSeed, verifyVoucher, Wallet } from "../src/voucher/index.js";
 import { Keys } from "../src/voucher/keys.js";
 import { openInvoice, parseVoucher } from "../src/voucher/parse.js";
 import { LocalNetwork } from "./network.js";
-import { connect, forge, pay, townOf } from "./vouchers.js";
+import { connect, forge, MemoryStore, pay, townOf } from "./vouchers.js";
 
 const local = await LocalNetwork.init("--round", "500ms", "--replicas", "1");
 const client = await connect(local, "all", "--rate", "10000");
@@ -74,6 +74,21 @@ describe("limits", { concurrency: 3 }, () => {
     await assert.rejects(bank.redeem(cent, "shop"), /^VoucherError: unsettled: 1 of its deals/);
   });
 
+  test("a damaged batch costs only its own reports", async () => {
+    const store = new MemoryStore();
+    const bank = await Wallet.open({ client, seed: newSeed(), store });
+    const cent = { issuer: bank.issuer, text: "EUR", lapses: 0, amount: 1 };
+    await bank.issue(cent);
+    const reports = await bank.redeem(cent, "first");
+    const [batch = ""] = store.named("i");
+    await bank.issue(cent);
+    reports.push(...(await bank.redeem(cent, "second")));
+    store.records.set(batch, new Uint8Array(40));
+    const { redeemed, refused, unissued, damaged } = await bank.tally(cent, reports);
+    assert.deepEqual([[...redeemed], refused.get(0)?.code, unissued.size], [[["second", 1n]], "unsettled", 0]);
+    assert.match(String(damaged), new RegExp(batch));
+  });
+
   test("a small burst stops nothing", async () => {
     const alice = await person(...Array(12).fill(1));
     const [phone, till] = [await alice.reopen({ client: small }), await townOf(small).stranger()];
@@ -133,4 +148,9 @@ test("a till declines a lapsed voucher, and keeps it if it is paid all the same"
   await bank.submit(payment);
   await till.sync();
   assert.equal(till.balance(value), 1);
+
+  const other = await stranger();
+  t.mock.method(Date, "now", () => value.lapses * 1000);
+  assert.deepEqual(await bank.sign(sale.invoice), payment, "the lapse does not change what was paid");
+  await assert.rejects(other.sign(sale.invoice), { code: "lapsed" });
 });

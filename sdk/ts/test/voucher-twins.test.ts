@@ -92,10 +92,11 @@ async function inTypeScript({ seed, folder }: Home): Promise<App> {
       ),
     ],
     async books({ value, reports }) {
-      const { refused, ...totals } = await w.tally(
+      const { refused, damaged, ...totals } = await w.tally(
         value,
         reports.map((report) => fromHex(report)),
       );
+      assert.ifError(damaged);
       const lines = Object.entries(totals).flatMap(([kind, all]) => [...all].map((e) => `${kind} ${e.join(" ")}`));
       return [...lines, ...[...refused.keys()].map((place) => `refused ${place}`)];
     },

@@ -24,11 +24,15 @@ export interface Link extends Value {
 
 function readLink(text: string) {
   demand(text.length <= MAX_SIZE, "too_large", `${text.length} characters cannot be a link`);
-  const [, ...parts] = text.replace(/\s/g, "").split("keelstone:");
+  const joined = text.replace(/\s/g, "");
+  const [, ...parts] = joined.split("keelstone:");
   const encoded = parts.at(-1) ?? "";
   const problem =
     'a link is "keelstone:", and then only letters, digits, - and _; was all of it copied, and nothing more?';
   demand(/^[\w-]+$/.test(encoded) && encoded.length % 4 !== 1, "malformed", problem);
+  // Another link may have lost its scheme or its end. "S1NM" is its magic.
+  const another = /keelstone:S1NM|S1NM[\w-]{100}/.test(joined.replaceAll(`keelstone:${encoded}`, " "));
+  demand(!another, "malformed", "the text has more than one link; give them one at a time");
   return message(base64Decode(encoded), "KSL", (r) => ({
     secret: readNonce(r),
     value: readValue(r),

@@ -33,22 +33,32 @@ export class Payer {
     const { bill, checkpoint } = openInvoice(invoice);
     demand(checkpoint.header.network === client.network.id, "foreign", "the invoice is for another network");
     if (keys.isPayee(bill)) throw new Error("a wallet cannot pay its own invoice");
-    checkTrade(bill, bill.offered, MAX_LEGS);
+    try {
+      checkTrade(bill, bill.offered, MAX_LEGS);
+    } catch (error) {
+      if (!hasCode(error, "lapsed")) throw error;
+      return this.#answer(bill, options, error);
+    }
     const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + invoiceRounds(client.network);
     demand(near, "malformed", `the invoice could lock vouchers for over ${invoiceRounds(client.network)} rounds`);
     await checkHistories(this.#core, bill.offered, options);
-    await this.#readPayments(bill, options);
-    return this.#answer(bill, options).catch((error) => this.#unlessRival(bill, error, false, options));
+    return this.#answer(bill, options);
   }
 
-  /** Returns the wallet's one live payment of a bill, which is in the store by then. */
-  #answer(bill: Bill, options: CallOptions): Promise<Payment> {
+  /**
+   * Returns the wallet's one live payment of a bill, which is in the store by then.
+   * A lapse forbids only a new one: an earlier one may have committed in time.
+   */
+  async #answer(bill: Bill, options: CallOptions, lapsed?: unknown): Promise<Payment> {
+    await this.#readPayments(bill, options);
     const answered = this.#signing.then(async () => {
       throwIfAborted(options.signal);
-      return (await this.#earlier(bill, options)) ?? this.#make(bill, options);
+      const earlier = await this.#earlier(bill, options);
+      if (!earlier && lapsed) throw lapsed;
+      return earlier ?? this.#make(bill, options);
     });
     this.#signing = answered.catch(() => {});
-    return until(options.signal, answered);
+    return until(options.signal, answered).catch((error) => this.#unlessRival(bill, error, false, options));
   }
 
   /** Waits for a deal's end, and sends its spends if it is asked to. */

@@ -2,7 +2,7 @@ import type { CallOptions } from "../client/options.js";
 import type { Hash } from "../verify/bytes.js";
 import { accountIn } from "./account.js";
 import { type Core, latest } from "./core.js";
-import { demand, hasCode, VoucherError } from "./errors.js";
+import { demand, hasCode, unsettled, VoucherError } from "./errors.js";
 import { parseBatch, parseLinkBatch, parsePayment } from "./parse.js";
 import { cover } from "./payment.js";
 import { checkInTime, checkPayment, committedIn } from "./prover.js";
@@ -22,22 +22,26 @@ export interface Tally {
   readonly late: Map<string, bigint>;
   /** What the books never issued, or was more than was left of its serial, by account. */
   readonly unissued: Map<string, bigint>;
+  /** Set if a batch cannot be read. `unredeemed` then lacks it, and reports that may be of it are refused as "unsettled". */
+  readonly damaged?: VoucherError;
 }
 
 export async function tally(core: Core, terms: Terms, reports: readonly Uint8Array[], options: CallOptions) {
   checkIssuer(terms, core.keys.issuer);
-  const issued = await readBooks(core, terms, options);
+  const { issued, damaged } = await readBooks(core, terms, options);
   const t: Tally = {
     redeemed: new Map(),
     unredeemed: new Map(issued),
     refused: new Map(),
     late: new Map(),
     unissued: new Map(),
+    ...(damaged && { damaged }),
   };
   const counted = new Map<Hash, VoucherError | undefined>();
   for (const [i, data] of reports.entries()) {
     try {
       const report = await checkReport(core, terms, data, options);
+      if (damaged && report.paid.some(({ serial }) => !issued.has(serial))) unsettled(damaged);
       const { payload } = report.deal;
       if (!counted.has(payload)) counted.set(payload, count(t, issued, report));
       const refusal = counted.get(payload);
@@ -52,11 +56,12 @@ export async function tally(core: Core, terms: Terms, reports: readonly Uint8Arr
 }
 
 /** The amount with which each serial on some terms was issued, as a voucher or as a link. */
-async function readBooks({ holdings }: Core, terms: Terms, options: CallOptions): Promise<Map<string, number>> {
+async function readBooks({ holdings }: Core, terms: Terms, options: CallOptions) {
   const own = await holdings.look(options);
   const batches = await load([own], named([own], Kind.issued), parseBatch, options);
   const linked = await load([own], named([own], Kind.links), parseLinkBatch, options);
-  throwAny(await own.problems());
+  const problems = await own.problems();
+  throwAny(problems.filter((problem) => !hasCode(problem, "damaged")));
   const issued = new Map<string, number>();
   for (const { value, serials } of batches.values()) {
     if (sameTerms(value, terms)) for (const serial of serials) issued.set(serial, value.amount);
@@ -65,7 +70,7 @@ async function readBooks({ holdings }: Core, terms: Terms, options: CallOptions)
     if (!sameTerms(value, terms)) continue;
     for (let i = 0; i < count; i++) issued.set(id + i.toString(16).padStart(8, "0"), value.amount);
   }
-  return issued;
+  return { issued, damaged: problems[0] as VoucherError | undefined };
 }
 
 async function checkReport(core: Core, terms: Terms, report: Uint8Array, options: CallOptions) {
