@@ -62,6 +62,8 @@ type Knowledge struct {
 	Intact bool
 	// Briefs repeats the Inquiry's Number, if the seat is intact and has installed an entry that lists it.
 	Briefs roster.Number `cbor:",omitzero"`
+	// Acks come with a briefing, and bear out the marks of Fence: see fence.Registry.Adopt.
+	Acks [][]fence.Ack `cbor:",omitempty"`
 	// Doubted lists the shards whose marks an intact seat may still have lost: see fence.Registry.Confine.
 	Doubted []uint16 `cbor:",omitempty"`
 	// Floors are the asking seat's own, which its folder may have forgotten.
@@ -99,6 +101,8 @@ func (c *Certifier) keepAsking() {
 		c.askAllBut(c.seat.briefed)
 	case !c.catchUp.done:
 		c.askAllBut(c.catchUp.intact)
+	case c.leftWithHearsay():
+		c.askAllBut(0)
 	}
 }
 
@@ -156,6 +160,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 		send()
 		return
 	}
+	knowledge.Acks = c.registry.Acks()
 	if knowledge.Briefs = m.Number; c.seat.noteGeneration() {
 		c.store.changed()
 	}

@@ -94,6 +94,9 @@ func (m *membership) member() bool {
 // intact reports whether it is a member that has on its disk all that its seat has promised. Only such a one briefs a newcomer.
 func (m *membership) intact() bool { return m.member() && m.standing.Intact() }
 
+// unfinished reports whether it has been briefed and may sign, but is not yet intact. A restart would make it a newcomer again.
+func (m *membership) unfinished() bool { return m.member() && !m.excused && !m.standing.Intact() }
+
 // wanted reports whether the roster gives the seat to this key and machine.
 func (m *membership) wanted() bool {
 	listed, _ := m.env.Roster().Node(m.self.Name)

@@ -93,7 +93,7 @@ func (c *Certifier) Status() wire.Status {
 	cannotSign, signing := c.signerTrouble()
 	held := cmp.Or(cannotSign, c.tenure.Obstacle(), c.blocked(), c.trouble())
 	return wire.Status{
-		Ready: c.CaughtUp() && c.missesNothing() && held == "", Round: c.latestRound().Header.Round, Held: held,
+		Ready: c.CaughtUp() && c.missesNothing() && !c.seat.unfinished() && held == "", Round: c.latestRound().Header.Round, Held: held,
 		Doing: cmp.Or(c.rejoining(), signing), Repairs: c.repairs.Report(),
 	}
 }

@@ -32,6 +32,8 @@ const (
 	// doubtersWait is how long a newcomer prefers the briefings of peers that doubt no shard. Otherwise one
 	// quick liar could keep each newcomer from serving any shard that has a replica down.
 	doubtersWait = time.Second
+	// leadersWait is how long a newcomer leaves it to the shards' leaders to make good what it holds on a peer's word.
+	leadersWait = 2 * time.Second
 )
 
 // incarnation returns what the process holds of its seat, and whether it may sign.
@@ -67,7 +69,7 @@ func (c *Certifier) reviewSeat() {
 }
 
 // askForAdmission does nothing until five intact peers have answered, as it takes that many to brief a newcomer.
-// A request cannot be taken back. If the seat were resumed instead, a liar could keep it, and shut the seat out with it later.
+// A request that peers have begun to vote on cannot be taken back. If the seat were resumed instead, a liar could shut it out with that.
 // A vacant seat cannot be resumed until it is admitted, so it asks as soon as five seats are there.
 func (c *Certifier) askForAdmission() {
 	if !c.catchUp.intact.Quorum() && (!c.seat.holder().Vacant() || c.Tally().Merged < proof.Quorum) {
@@ -114,6 +116,11 @@ func (c *Certifier) recovered() bool {
 	return stored && c.registry.Recovered()
 }
 
+// leftWithHearsay reports whether the seat has been briefed, and has long been unable to store all of that. Some shard then has no leader.
+func (c *Certifier) leftWithHearsay() bool {
+	return c.seat.unfinished() && c.env.Elapsed()-c.seat.firstBriefing >= leadersWait
+}
+
 // briefs reports whether this certifier's answer to a peer that has drawn a number is a briefing.
 func (c *Certifier) briefs(peer roster.Node, number roster.Number) bool {
 	holder := c.env.Entry().Seats[peer.Index]
@@ -126,6 +133,9 @@ func (c *Certifier) takeBriefing(from roster.Node, m *Knowledge, holdsMarks bool
 	holdsSuspension := c.registry.MergeSuspension(from.Index, m.Suspended)
 	if m.Briefs != c.seat.number || !c.seat.admitted() || !holdsBallot || !holdsMarks || !holdsSuspension {
 		return
+	}
+	if c.leftWithHearsay() {
+		c.registry.Adopt(m.Fence, m.Acks)
 	}
 	now := c.env.Elapsed()
 	if c.seat.firstBriefing = cmp.Or(c.seat.firstBriefing, now); len(m.Doubted) > 0 && now-c.seat.firstBriefing < doubtersWait {

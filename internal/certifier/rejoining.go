@@ -8,7 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
-// rejoining says which step of its way back a newcomer is at, and whom it waits for. It is empty for any other process.
+// rejoining says which step of its way back a newcomer is at, and whom it waits for. It is empty once the seat is back.
 func (c *Certifier) rejoining() string {
 	others := func(done ballot.Seats) string {
 		var names []string
@@ -20,6 +20,8 @@ func (c *Certifier) rejoining() string {
 		return strings.Join(names, ", ")
 	}
 	switch heard := c.catchUp.intact; {
+	case c.leftWithHearsay():
+		return "rejoining: it votes, but briefs nobody until it has stored all that its peers told it; check its disk, and start or recover any shard that is down"
 	case !c.seat.newcomer || c.env.Entry().Height == 0 && c.cfg.Standing.Excused():
 		return ""
 	case !c.seat.wanted():

@@ -14,7 +14,7 @@ import (
 // so one peer's word must count. But that peer may be a liar with a former key,
 // and a certifier whose roster is out of date cannot tell. So one peer's word
 // counts only while its signer is in the roster, and is neither stored nor
-// passed on. It becomes a record when three peers vouch for it.
+// passed on. It becomes a record when three peers vouch for it, or by Adopt.
 //
 // What does not count may be true all the same, and be what the seat has forgotten. So the five
 // peers that brief it must be five from which it has taken everything, and it is briefed again
@@ -57,15 +57,23 @@ func (r *Registry) Merge(seat int, peer Export) (held bool) {
 		case r.lacks(theirs):
 			held = false
 		case r.LacksPeers() && !r.ended(theirs.Claim):
-			claims := r.hearsay.claims[shard]
-			claims[seat] = theirs.Claim
-			r.hearsay.claims[shard], r.hearsay.relied[shard] = claims, r.hearsay.relied[shard].raisedTo(theirs)
+			r.hearsay.relied[shard] = r.hearsay.relied[shard].raisedTo(theirs)
+			r.noteClaim(seat, theirs.Claim)
 			r.takeBriefing(seat, theirs)
 		}
 		r.recall(seat, theirs)
 	}
 	r.flush()
 	return held
+}
+
+// noteClaim keeps a peer's claim as a possible rival, unless no replica can have signed it.
+func (r *Registry) noteClaim(seat int, c Claim) {
+	if c == r.known(c.Shard).Claim || !roster.Forged(c.Verify(r.env.Network.ID, r.env.Roster())) {
+		claims := r.hearsay.claims[c.Shard]
+		claims[seat] = c
+		r.hearsay.claims[c.Shard] = claims
+	}
 }
 
 // hear takes one record. It skips whatever no replica can have signed.

@@ -52,6 +52,7 @@ type Registry struct {
 	suspension suspensions
 	unverified unverified
 	signed     map[uint16]signedTip
+	acks       map[uint16][]Ack // of each record's mark: see adopt.go
 
 	activeAt  time.Duration
 	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
@@ -80,7 +81,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	}
 	r := &Registry{env: env, cell: cell, records: records, stored: slices.Clone(records), heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
 	r.holders, r.signed, r.maySign = map[uint16]*holder{}, map[uint16]signedTip{}, func() bool { return true }
-	r.hearsay = newHearsay(env.Roster().Version)
+	r.hearsay, r.acks = newHearsay(env.Roster().Version), map[uint16][]Ack{}
 	r.dropVoidClaims()
 	if err := r.loadSuspension(); err != nil {
 		return nil, errors.Join(err, cell.Close())
@@ -233,6 +234,9 @@ func (r *Registry) note(n *Note, verified bool) any {
 		noted.Mark, noted.Noted = r.record(n.Claim.Shard).Mark, rec.Noted
 	}
 	r.put(noted)
+	if verified && noted.Mark == n.Mark {
+		r.acks[n.Claim.Shard] = n.Acks
+	}
 	delete(r.hearsay.briefed, n.Claim.Shard)
 	if r.doubts(n.Claim.Shard) {
 		r.doubt.noted[n.Claim.Shard] = r.record(n.Claim.Shard)

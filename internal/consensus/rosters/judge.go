@@ -3,6 +3,7 @@ package rosters
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -18,6 +19,8 @@ const (
 var ErrUnapproved = errors.New("this certifier's operator has not approved it")
 
 var errNoSteps = errors.New("this certifier judges no steps")
+
+var errLapsed = errors.New("the certifier no longer asks to be admitted")
 
 var errOwnSeat = errors.New("a certifier has no say in who takes its own seat, as five others must be there to brief that one")
 
@@ -74,6 +77,14 @@ func (s *Seat) judge(c *candidate) error {
 		err = s.cfg.Approves(now, next)
 	}
 	return err
+}
+
+// judgeProposal is for an entry that a leader puts forward, who may have kept its requests from long ago.
+func (s *Seat) judgeProposal(c *candidate) error {
+	if slices.ContainsFunc(c.requests, func(r roster.Request) bool { return s.pool.lapsed(r, s.env.Elapsed()) }) {
+		return errLapsed
+	}
+	return s.judge(c)
 }
 
 // judgeFounding lets entry 1 have only a roster that the seat could have taken before there was a chain.

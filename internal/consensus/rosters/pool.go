@@ -18,6 +18,8 @@ const (
 	maxBacked = 2*roster.Seats + maxRivals
 	// urgeTime is how long a seat urges one of its own steps, before it turns to the next.
 	urgeTime = 2 * time.Second
+	// askingLasts is how long a newcomer's last report shows that it asks to be admitted. It repeats that four times a second.
+	askingLasts = 3 * time.Second
 )
 
 // pooled is one request that could follow the present entry.
@@ -35,8 +37,9 @@ type pooled struct {
 // pool has the requests at one height: the seat's own, and those that a peer now backs. So no peer can fill it.
 type pool struct {
 	requests []*pooled // in order of preference
-	// backs and holds are by seat, as each last said.
+	// backs and holds are by seat, as each last said, and heardAt is when.
 	backs, holds [roster.Seats][]proof.Hash
+	heardAt      [roster.Seats]time.Duration
 }
 
 func (p *pool) find(id proof.Hash) *pooled {
@@ -82,8 +85,22 @@ func rank(r roster.Request) int {
 }
 
 // hear takes what a peer backs and holds.
-func (p *pool) hear(seat uint8, m *Report) {
+func (p *pool) hear(seat uint8, m *Report, now time.Duration) {
+	p.heardAt[seat] = now
 	p.backs[seat], p.holds[seat] = m.Backs[:min(len(m.Backs), maxBacked)], m.Holds[:min(len(m.Holds), roster.Seats*maxBacked)]
+}
+
+// lapsed reports whether a request is an admission that nobody asks for now. Its signature lasts, but its process may be
+// gone, and the seat back on its own disk. To grant it then would shut out a sound seat.
+func (p *pool) lapsed(r roster.Request, now time.Duration) bool {
+	if r.Admission == nil {
+		return false
+	}
+	id, seat := r.ID(), r.Admission.Seat
+	if held := p.find(id); held != nil && held.own {
+		return false
+	}
+	return !slices.Contains(p.backs[seat], id) || now-p.heardAt[seat] >= askingLasts
 }
 
 func (p *pool) backers(r *pooled) (n int) {
@@ -103,8 +120,8 @@ func (p *pool) review(self uint8, votes bool, now time.Duration) {
 		switch a := r.Admission; {
 		case a != nil && a.Seat == self:
 			return votes || !r.own
-		case a != nil && !r.own:
-			return !slices.Contains(p.backs[a.Seat], r.id)
+		case a != nil:
+			return p.lapsed(r.Request, now)
 		}
 		return !r.own && p.backers(r) == 0
 	})

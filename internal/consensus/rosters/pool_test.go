@@ -64,7 +64,7 @@ func TestStepsThatCannotPassHoldUpNoOther(t *testing.T) {
 						return
 					}
 					for peer := range pools {
-						pools[peer].hear(uint8(seat), &Report{Backs: p.backs[seat]})
+						pools[peer].hear(uint8(seat), &Report{Backs: p.backs[seat]}, now)
 						for _, id := range p.backs[seat] {
 							give(peer, p.find(id).Request, false)
 						}

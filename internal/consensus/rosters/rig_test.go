@@ -37,6 +37,22 @@ type host struct {
 	cfg    Config
 	in     roster.Incarnation
 	member bool
+	// jobs is how much longer each of its jobs takes.
+	jobs time.Duration
+}
+
+// slowed is the loop of such a host.
+type slowed struct {
+	loop.Loop
+	h *host
+}
+
+func (s slowed) Go(work, done func()) {
+	if s.h.jobs == 0 {
+		s.Loop.Go(work, done)
+		return
+	}
+	s.After(s.h.jobs, func() { s.Loop.Go(work, done) })
 }
 
 // record is what the honest seats have said at one height, in any of their lives.
@@ -74,7 +90,7 @@ func newRig(t *testing.T, seed uint64, honest int) *rig {
 }
 
 func (r *rig) boot(h *host, seat int, env loop.Env) (_ loop.Handler, err error) {
-	env.FS = disk.Guard(env.FS, env.Log)
+	env.FS, env.Loop = disk.Guard(env.FS, env.Log), slowed{env.Loop, h}
 	h.seat, err = Start(env, h.cfg, Process{
 		Incarnation: func() (roster.Incarnation, bool) { return h.in, h.member },
 		Forget:      func() bool { h.member = false; return true },

@@ -164,7 +164,7 @@ func (s *Seat) onReport(seat uint8, m *Report) {
 		return
 	}
 	s.tally.take(seat, m.Votes, m.Installed)
-	s.pool.hear(seat, m)
+	s.pool.hear(seat, m, s.env.Elapsed())
 	if m.Request != nil && mayCheck("request") {
 		_, _ = s.pool.add(s.election, *m.Request, false, s.judge) // no honest seat sends one that fails
 	}
@@ -189,7 +189,7 @@ func (s *Seat) onProposal(p *Proposal) {
 		return
 	}
 	s.offered[s.leader(p.Ballot)] = c // even a seat that does not prepare it may lock it, or install it
-	if s.mayVote() && s.prepare(p, c, s.judge) == nil {
+	if s.mayVote() && s.prepare(p, c, s.judgeProposal) == nil {
 		s.file.store(s.state, s.synced)
 	}
 }

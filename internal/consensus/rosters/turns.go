@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	firstTimeout, longestTimeout = time.Second, 8 * time.Second
+	firstTimeout, longestTimeout = time.Second, 8 * time.Second // for a leader
 
 	// oneHonest is enough seats to include an honest one.
 	oneHonest = roster.Seats - proof.Quorum + 1
@@ -18,6 +18,9 @@ const (
 type timer struct {
 	ballot uint64
 	ends   time.Duration
+	// promised is the last ballot that the seat has entered, and promisedAt when.
+	promised   uint64
+	promisedAt time.Duration
 }
 
 // due returns the ballot that a seat should be in, if it has promised this one. wanted says that five back a request, or that it has a lock.
@@ -25,6 +28,9 @@ type timer struct {
 // The time runs only once five have reached the ballot, so a seat that is cut off does not run ahead.
 // And two liars move nobody up, or they could keep any entry from being chosen.
 func (t *timer) due(votes *tally, promise uint64, wanted bool, now time.Duration) uint64 {
+	if t.promised != promise {
+		t.promised, t.promisedAt = promise, now
+	}
 	if reached := votes.reachedBy(oneHonest); reached > promise {
 		return reached
 	}
@@ -35,17 +41,19 @@ func (t *timer) due(votes *tally, promise uint64, wanted bool, now time.Duration
 	case t.ballot == promise && now >= t.ends && wanted:
 		return promise + 1
 	case t.ballot != promise && votes.reachedBy(proof.Quorum) >= promise:
-		*t = timer{promise, now + timeout(promise)}
+		t.ballot, t.ends = promise, now+timeout(promise, now-t.promisedAt)
 	}
 	return promise
 }
 
-func timeout(ballot uint64) time.Duration {
-	d := firstTimeout
-	for ; ballot > 1 && d < longestTimeout; ballot-- {
-		d += d / 2
+// timeout is a leader's time, and twice what five seats took to store their promises, as their prepare votes will take as
+// long. An outage may have passed for slow disks, so less of that is believed in the first ballots.
+func timeout(ballot uint64, promising time.Duration) time.Duration {
+	d, believed := firstTimeout, longestTimeout
+	for ; ballot > 1 && (d < longestTimeout || believed < promising); ballot-- {
+		d, believed = min(d+d/2, longestTimeout), 2*believed
 	}
-	return min(d, longestTimeout)
+	return d + 2*min(promising, believed)
 }
 
 // propose returns a leader's proposal, or nil if it has none as yet. locks are the verified ones that the seats have shown it.
