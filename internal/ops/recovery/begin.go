@@ -35,14 +35,20 @@ func (r *recovery) begin(ctx context.Context, s *operator.Survey, earlier *opera
 	if errors.Is(err, newlog.ErrAlive) && resumes && !r.suspended { // they came back after the last run stopped waiting, and were not lost again
 		return nil
 	}
-	if err == nil {
-		err = r.giveUp(ctx, look)
+	for origin := r.View.Origin(); ; {
+		if err == nil {
+			err = r.giveUp(ctx, look, origin)
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
+		}
+		operator.CrashPoint("suspended")
+		err = r.Enact(ctx, r.draft)
+		if !errors.Is(err, operator.ErrOvertaken) || r.View.Origin() != origin {
+			return err
+		}
+		look, err = r.look(ctx, r.client.Look) // a step of the seats' own got in first, and has ended the suspension
 	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
-	}
-	operator.CrashPoint("suspended")
-	return r.Enact(ctx, r.draft)
 }
 
 // firstLook is the first step. If every shard is lost, the certifiers' round says which there are.
@@ -65,25 +71,11 @@ func (r *recovery) firstLook(ctx context.Context) (*newlog.Outlook, error) {
 
 // giveUp takes the second step, stores the roster of the third, and has the shards suspended. The second may
 // take minutes, in which the old replicas may come back. So it starts again if they have added leaves.
-func (r *recovery) giveUp(ctx context.Context, look *newlog.Outlook) error {
+func (r *recovery) giveUp(ctx context.Context, look *newlog.Outlook, origin proof.Hash) error {
 	for first := true; ; first = false {
-		checked, err := r.addBackups(ctx, look)
-		if err == nil {
-			err = r.prepare(ctx, checked)
-		}
-		if err != nil {
-			return err
-		}
-		if r.draft, err = r.plan(ctx, checked.Restarts); err != nil {
-			return err
-		}
-		operator.CrashPoint("prepared")
-		if err := r.Commit(r.draft); err != nil {
-			return err
-		}
-		operator.CrashPoint("committed")
-		look, err = r.look(ctx, r.client.LastLook)
-		if err != nil {
+		var checked *newlog.Outlook
+		var err error
+		if checked, look, err = r.suspend(ctx, look, origin); err != nil {
 			return err
 		}
 		// Once they are suspended, only a liar can show a later term at each look.
@@ -92,6 +84,47 @@ func (r *recovery) giveUp(ctx context.Context, look *newlog.Outlook) error {
 			return r.storeReached(look.Latest.Header.Round)
 		}
 	}
+}
+
+// suspend is one try of giveUp. It returns the look whose leaves it has checked, and the last. If the seats take a
+// step meanwhile, as for a repair, it plans again on their roster. Any other change is another operator's, and ends it.
+func (r *recovery) suspend(ctx context.Context, look *newlog.Outlook, origin proof.Hash) (checked, last *newlog.Outlook, err error) {
+	for {
+		if checked == nil || len(r.Backups) > 0 { // a draft takes the backups' copies with it
+			if checked, err = r.addBackups(ctx, look); err == nil {
+				err = r.prepare(ctx, checked)
+			}
+			if err != nil {
+				return nil, nil, err
+			}
+		}
+		if r.draft, err = r.plan(ctx, checked.Restarts); err != nil {
+			return nil, nil, err
+		}
+		operator.CrashPoint("prepared")
+		if err := r.Commit(r.draft); err != nil {
+			return nil, nil, err
+		}
+		operator.CrashPoint("committed")
+		if last, err = r.look(ctx, r.client.LastLook); !errors.Is(err, newlog.ErrRosterChanged) {
+			return checked, last, err
+		}
+		if err := r.followSteps(ctx, origin); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// followSteps drops the draft, and takes the seats' newest roster.
+func (r *recovery) followSteps(ctx context.Context, origin proof.Hash) error {
+	err := r.Abandon()
+	if err == nil {
+		_, err = r.Settle(ctx)
+	}
+	if err == nil && r.View.Origin() != origin {
+		return operator.ErrOvertaken
+	}
+	return err
 }
 
 // sameLeaves reports whether a later look needs no leaves of the lost shards that an earlier one did not.

@@ -19,6 +19,9 @@ import (
 
 var errDone = errors.New("done")
 
+// ErrRosterChanged ends a last look. A suspension holds for one version of the roster, and so does the roster that was drafted to follow it.
+var ErrRosterChanged = errors.New("the certifiers have chosen a later roster")
+
 // Client runs a look or an enactment for a command.
 type Client struct {
 	Network *proof.Network
@@ -35,6 +38,8 @@ type Client struct {
 	Check      func(*Outlook) error
 	Stored     func(round uint64) []chain.Round
 	Down       []string
+
+	pinned bool // the task is of no use under a later roster
 }
 
 // Look waits until the shards can be restarted. It changes nothing.
@@ -42,8 +47,9 @@ func (c Client) Look(ctx context.Context, shards []uint16) (*Outlook, error) {
 	return c.look(ctx, shards, StartLook)
 }
 
-// LastLook is Look, and suspends the shards. See StartLastLook.
+// LastLook is Look, and suspends the shards under the command's roster, or fails with ErrRosterChanged. See StartLastLook.
 func (c Client) LastLook(ctx context.Context, shards []uint16) (*Outlook, error) {
+	c.pinned = true
 	return c.look(ctx, shards, StartLastLook)
 }
 
@@ -86,12 +92,15 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
 			queues[to.Name].current = nil
 			for _, reply := range replies {
-				if k, ok := reply.(*certifier.Knowledge); ok && k.Generation > view.Entry().Generation() {
+				if k, ok := reply.(*certifier.Knowledge); ok && (c.pinned || k.Generation > view.Entry().Generation()) {
 					queues[to.Name].add(new(wire.Petition)) // for its entry
 				}
 				if ruling, ok := reply.(*wire.Ruling); !ok {
 					handler.Handle(to, reply)
 				} else if later, err := view.Follow(c.Network.ID, view.Entry().Committee(), &ruling.Chain); err == nil && later.Counts() {
+					if c.pinned && later.Roster.Version != view.Roster.Version {
+						runner.Fail(ErrRosterChanged)
+					}
 					view = later
 				}
 			}
