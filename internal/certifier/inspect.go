@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/cluster/floors"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -49,6 +51,21 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 		report(ballotFile, fmt.Errorf("round %d: %w", state.Latest.Header.Round, err))
 	}
 	return state.Latest.Header
+}
+
+// InspectLost reports each file for which the node would count as having lost its data.
+func InspectLost(files disk.FS, report disk.Report) {
+	v, _ := readVital(files) // Inspect reports what cannot be read
+	for _, name := range v.lost {
+		report(name, fmt.Errorf("it is missing or beyond repair, so the certifier must rejoin before it signs: %w", disk.ErrCorrupt))
+	}
+}
+
+// InspectOthers checks the files that Inspect leaves out, of which the node has another copy or can get one from its peers.
+func InspectOthers(files disk.FS, report disk.Report) {
+	for _, name := range []string{rosters.File, rosters.SpareFile, floors.File} {
+		disk.InspectFile(files, name, report)
+	}
 }
 
 // InspectMissing reports the files that every certifier makes at its first start, if it has run and lacks them.

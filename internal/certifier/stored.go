@@ -27,45 +27,65 @@ func (c *Certifier) Latest() wire.Latest {
 // ErrLost says that a certifier's stored round, handovers, marks or votes on the roster are damaged beyond correction, or gone.
 var ErrLost = errors.New("some of what this certifier stored is lost")
 
-// StoredLatest returns what Latest would after a start. If a file cannot be read it fails,
-// since that may hold a later round. With ErrLost it still returns what is left.
-func StoredLatest(env loop.Env) (wire.Latest, error) {
-	files := disk.Guard(env.FS, env.Log)
-	var lost, unread error
+// vital is what a certifier must not forget. The node, `check` and `backup` all judge a folder by readVital.
+type vital struct {
+	state     saved
+	handovers []byte
+	lost      []string // the files that are damaged beyond correction, or gone
+}
+
+// readVital fails if a file cannot be read or understood, since that may hold a later round.
+func readVital(files disk.FS) (v vital, unread error) {
 	read := func(inspect func(disk.FS, string, disk.Report) []byte, name string) []byte {
 		var problem error
 		data := inspect(files, name, func(_ string, err error) { problem = err })
 		switch {
 		case len(data) > 0 || problem == nil: // damage that can be corrected is the start's to report
 		case errors.Is(problem, disk.ErrCorrupt):
-			lost = ErrLost
+			v.lost = append(v.lost, name)
 		default:
 			unread = fmt.Errorf("read %s: %w", name, problem)
 		}
 		return data
 	}
-	judge := trust.ForNode(env)
-	latest := wire.Latest{Round: chain.Round{Block: chain.Block{Header: env.Network.Genesis}}}
-	var state saved
 	voted, marks := read(disk.InspectCell, ballotFile), read(disk.InspectCell, fence.File)
 	if len(voted) > 0 && len(marks) == 0 { // the file of marks is made before anything is stored
 		names, err := files.List(".")
 		if unread = cmp.Or(unread, err); !slices.Contains(names, fence.File) {
-			lost = ErrLost
+			v.lost = append(v.lost, fence.File)
 		}
 	}
-	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(voted))
-	if err := cmp.Or(unread, err); err != nil {
+	v.handovers = read(disk.InspectFile, handoversFile)
+	if err := cmp.Or(unread, v.state.decode(voted)); err != nil {
+		return v, err
+	}
+	if v.state.Seat != nil && rosters.Lost(files) {
+		v.lost = append(v.lost, rosters.File)
+	}
+	return v, nil
+}
+
+// StoredLatest returns what Latest would after a start. If a file cannot be read it fails,
+// since that may hold a later round. With ErrLost it still returns what is left.
+func StoredLatest(env loop.Env) (wire.Latest, error) {
+	judge := trust.ForNode(env)
+	latest := wire.Latest{Round: chain.Round{Block: chain.Block{Header: env.Network.Genesis}}}
+	v, err := readVital(disk.Guard(env.FS, env.Log))
+	if err == nil {
+		err = judge.Load(v.handovers)
+	}
+	if err != nil {
 		return latest, err
 	}
-	if state.Seat != nil && rosters.Lost(files) {
-		lost = ErrLost
-	}
+	state := v.state
 	if state.Latest != nil && judge.Adopt(nil, state.Latest.Header) == nil && judge.Round(*state.Latest) == nil {
 		latest.Round = *state.Latest
 	}
 	latest.Handovers = judge.Handovers()
-	return latest, lost
+	if len(v.lost) > 0 {
+		return latest, ErrLost
+	}
+	return latest, nil
 }
 
 // StoredLock returns the lock that the certifier had when it stopped, or nil if it cannot show one.

@@ -31,15 +31,7 @@ func (f *Folder) chainPaths() []string {
 // readChain returns the furthest sound copy, or nil if there is no copy at all.
 func (f *Folder) readChain() (newest *roster.View, err error) {
 	for _, path := range slices.Compact(append(f.chainPaths(), filepath.Join(f.Dir, ChainFile))) {
-		var file chainFile
-		var v *roster.View
-		failure := ReadJSON(path, &file)
-		if failure == nil {
-			if v, failure = file.Reopen(f.Network.ID); failure != nil {
-				failure = fmt.Errorf("%s: %w", path, failure)
-			}
-		}
-		switch {
+		switch v, failure := f.readChainAt(path); {
 		case failure == nil && (newest == nil || v.Beyond(&newest.Chain)):
 			newest = v
 		case failure != nil && !errors.Is(failure, fs.ErrNotExist):
@@ -50,6 +42,26 @@ func (f *Folder) readChain() (newest *roster.View, err error) {
 		return newest, nil
 	}
 	return nil, err
+}
+
+func (f *Folder) readChainAt(path string) (*roster.View, error) {
+	var file chainFile
+	if err := ReadJSON(path, &file); err != nil {
+		return nil, err
+	}
+	v, err := file.Reopen(f.Network.ID)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return v, nil
+}
+
+// ReadChainCopies reads each copy of the chain, of which Load needs only one, and passes on its result.
+func (f *Folder) ReadChainCopies(result func(name string, err error)) {
+	for _, name := range []string{ChainFile, DataDir + "/" + ChainFile} {
+		_, err := f.readChainAt(f.Path(name))
+		result(name, err)
+	}
 }
 
 // ErrUncounted means that five seats have yet to install an entry, so that only a certifier may obey it.

@@ -85,6 +85,9 @@ type seatFloors struct {
 
 type allFloors [roster.Seats]seatFloors
 
+// File is the name under which a certifier stores them.
+const File = file
+
 func load(data disk.FS) (all allFloors, err error) {
 	stored, err := disk.ReadFile(data, file)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -181,9 +181,9 @@ func (t *taker) glimpse() (state map[string][]byte, err error) {
 		state[path.Base(name)] = data
 	}
 	var damage error
-	t.Round = certifier.Inspect(copied, t.folder.Network, t.folder.Roster, func(file string, problem error) {
-		damage = errors.Join(damage, fmt.Errorf("%s: %w", file, problem))
-	}).Round
+	report := func(file string, problem error) { damage = errors.Join(damage, fmt.Errorf("%s: %w", file, problem)) }
+	t.Round = certifier.Inspect(copied, t.folder.Network, t.folder.Roster, report).Round
+	certifier.InspectLost(copied, report)
 	if damage != nil {
 		return nil, fmt.Errorf("%w, %w: %w", errUnverified, errNoGoodCopy, damage)
 	}

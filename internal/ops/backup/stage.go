@@ -44,7 +44,7 @@ func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress
 	if f.Name != r.Node || f.Network.ID != r.Network || f.PublicKey != r.PublicKey {
 		return nil, nil, fmt.Errorf("%w: its manifest and its files are of different nodes", ErrDamaged)
 	}
-	found, err := inspect.Folder(ctx, f, progress)
+	found, err := inspect.Restored(ctx, f, progress)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -124,18 +124,33 @@ func (r *Result) in(dir ...string) disk.Report {
 	}
 }
 
+// purpose is what a folder is checked for. Each checks all that the one before does.
+type purpose int
+
+const (
+	forRestore purpose = iota
+	forBackup
+	forCheck
+)
+
+// Restored checks an unpacked backup. A restored certifier rejoins whatever it has, and
+// earlier releases backed up those that had lost some of their files, so it may lack those.
+func Restored(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
+	return folder(ctx, f, progress, forRestore)
+}
+
 // Folder checks what a backup of f needs. An error means that it could not finish, as when something is Unreadable.
 func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
-	return folder(ctx, f, progress, false)
+	return folder(ctx, f, progress, forBackup)
 }
 
 // Everything is Folder, and also checks what the node keeps for the archive, and that a certifier has all its files.
 func Everything(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
-	return folder(ctx, f, progress, true)
+	return folder(ctx, f, progress, forCheck)
 }
 
-func folder(ctx context.Context, f *config.Folder, progress Progress, everything bool) (*Result, error) {
-	r := &Result{Latest: f.Network.Genesis}
+func folder(ctx context.Context, f *config.Folder, progress Progress, why purpose) (*Result, error) {
+	r, everything := &Result{Latest: f.Network.Genesis}, why == forCheck
 	if err := Fits(f); errors.Is(err, config.ErrForeign) { // what it cannot read is met again below
 		return r, err
 	}
@@ -147,9 +162,15 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 	hasFollowed := rollback.HasRun(f) && !rollback.Unproven(f)
 	switch f.Self().Role {
 	case roster.Certifier:
-		r.Latest = certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, r.in(config.DataDir))
+		data, report := disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir)
+		r.Latest = certifier.Inspect(data, f.Network, f.Roster, report)
+		if why >= forBackup {
+			certifier.InspectLost(data, report)
+		}
 		if everything {
-			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), hasFollowed, r.in(config.DataDir))
+			certifier.InspectMissing(data, hasFollowed, report)
+			certifier.InspectOthers(data, report)
+			rollback.InspectEvidence(data, report)
 		}
 	case roster.Aggregator, roster.Learner:
 		err = (&replica{r, f, progress, everything}).check(ctx)
@@ -195,6 +216,7 @@ func (r *Result) checkSettings(f *config.Folder, everything bool) {
 	check(config.TLSKeyFile, err)
 	if everything { // damage to these must not keep the keys from being backed up or restored
 		setup.ReadRecords(f, check)
+		f.ReadChainCopies(check)
 		f.ReadCheckerFiles(check)
 		_, err = f.ApprovedMoves()
 		check(config.MovesFile, err)

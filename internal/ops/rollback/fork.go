@@ -60,6 +60,12 @@ func (g *Gate) spreadFork() {
 	}
 }
 
+// InspectEvidence checks what a certifier has stored of forks, and of clients' rounds. It does not start without them.
+func InspectEvidence(data disk.FS, report disk.Report) {
+	disk.InspectFile(data, forkFile, report)
+	disk.InspectFile(data, witnessedFile, report)
+}
+
 // loadFork returns nil if the node has stored no evidence.
 func loadFork(data disk.FS) (*Fork, error) {
 	stored, err := disk.ReadFile(data, forkFile)
