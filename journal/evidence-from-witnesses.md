@@ -99,5 +99,5 @@ Only three seats stored a witness in those runs. At that rate small syncs fill m
 
 ## What remains
 
-- A slice that is built again is stored again. If certification fails for long enough while seats still attest, that can reach the bound, and the backlog then expires. This is reasoned, and not run.
+- A slice that is built again is stored again. If certification fails for long enough while seats still attest, that can reach the bound, and the backlog then expires. It proved worse than that, and [is fixed](bugs/long-failure-fills-the-seats.md).
 - A repeat that begins under six rounds before its deadline still cannot take the expiry. That is the clients' rule.

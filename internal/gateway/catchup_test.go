@@ -47,3 +47,22 @@ func TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp(t *testing.T) {
 		})
 	}
 }
+
+// The shard says that it is catching up, and its disks fill just before it would have applied the spend's round.
+func TestAFewOverdueProofsAreSoonAskedOfTheSeatsIfTheirShardStopsCatchingUp(t *testing.T) {
+	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+		const behind = 13
+		passRounds(n, behind)
+		spend := acceptInShardOne(n, term)
+		loseShardOne(n, spend.StateID(), false)
+		n.Do(func() { n.Shards[1].Down, n.Shards[1].Behind = [3]bool{}, [3]uint64{behind, behind, behind} })
+		alsoLose(n, func(_, _ string, m any) bool {
+			if status, ok := m.(*wire.Status); ok {
+				status.CatchingUp = status.Leader
+			}
+			return false
+		})
+		passRounds(n, 10)
+		term.after(1500*time.Millisecond, outcomes{1: certified})
+	})
+}

@@ -63,7 +63,7 @@ The first left the outcome *unknown* if the shard was overloaded or offered over
 | The outcome is still *unknown* if | Why |
 |---|---|
 | The seats restart within about 3 s of the shard's death, or each has missed a step | Both are [now fixed](../evidence-on-disk.md), but for the cases named there |
-| The gateway is lost while a split's new shard is down with a spend that the old one accepted | Seats find receipts by the shard that sent them. There was no time for this |
+| The gateway is lost while a split's new shard is down with a spend that the old one accepted | This is [now fixed](another-gateway-refuses-an-accepted-spend.md) |
 | A gateway that was sent the spend stays silent, and has not accepted it on a connection | [It could yet have it logged](other-try-revives-an-expired-spend.md) |
 | A repeat of the spend began under six rounds before its deadline | Its client cannot tell that deadline from one that a gateway invented. At 12,000 spends a second this was all that remained: three requests of 207,467. The checker counts it apart, as `repeat-unproven`. The receipts would have to be signed and reach the client |
 

@@ -20,7 +20,7 @@ var reserveBugs = []bug{
 		by("internal/certifier/check", "TestANeighbourCannotAlterWhatItForwards"),
 	plant("failed-reserve-is-waited-for", reservesFile, `(calledAt == 0 || s.p.flow.Overdue(calledAt, now))`, `calledAt == 0*now`).
 		by("internal/shard", "TestAReserveThatFailsInItsTurnIsReplacedWithinTheRound"),
-	plant("stranded-slice-is-kept", reservesFile, `&& s.staff.stranded {`, `&& false {`).
+	plant("stranded-slice-is-kept", reservesFile, `(s.staff.stranded || s.needsPlan())`, `s.needsPlan()`).
 		by("internal/shard", "TestASliceWhosePartsAreGoneIsBuiltAgainForTheReserves"),
 	plant("all-seats-check", reservesFile, `if p.staffing.busy {`, `if false {`).in(sim.LateSeats),
 }

@@ -4,6 +4,7 @@ import "keelstone.example/keelstone/test/sim"
 
 const (
 	keepersFile = "internal/shard/propose/keepers.go"
+	planFile    = "internal/shard/propose/plan.go"
 	acceptFile  = "internal/shard/admit/accept.go"
 	stashFolder = "internal/certifier/check/stash/"
 )
@@ -22,13 +23,25 @@ var unsavedEvidenceBugs = []bug{
 		by("internal/certifier/check", "TestARepeatedDepositIsAnsweredAndNotStoredAgain"),
 	plant("witness-from-a-far-round-taken", "internal/certifier/check/slices.go", ` || !c.inReach(m.Round)`, ``).
 		by("internal/certifier/check", "TestASeatThatIsFarBehindAnswersForNoWitnessUntilItHasStoredIt"),
-	plant("stash-has-no-limit", stashFolder+"stash.go", `s.weight(shard) < s.limit && `, ``).
+	plant("stash-has-no-limit", stashFolder+"stash.go", `s.weight(shard) < limit && `, ``).
 		by("internal/certifier/check", "TestAReplicaThatFloodsTheStashMeetsItsOwnLimitAndCrowdsOutNoOtherShard"),
 	plant("excused-seat-stores-no-witness", "internal/certifier/check/keep.go", `if len(leaves) > 0 {`, `if !b.excused && len(leaves) > 0 {`).in(sim.ScatteredWitnesses),
 	plant("three-seats-attest-before-their-sync", "internal/certifier/check/keep.go", ` && !excused.Blocking()`, ``).
 		by("internal/certifier/check", "TestASeatStoresEveryWitnessAndAttestsFirstOnlyIfItIsOneOfAtMostTwoThatAreExcused"),
 	plant("torn-witness-hides-its-second-copy", "internal/certifier/check/carry/replay.go", `len(body.Witness)+len(body.Absences) > 0`, `len(body.Witness) >= 0`).
 		by("internal/certifier/check", "TestADamagedCopyOfAWitnessHidesNoOther"),
+
+	plant("slices-follow-no-plan-in-a-long-failure", planFile, `return p.cfg.Rounds.Stopped() || p.cfg.Routes.Full()`, `return p.cfg.Routes.Full()`).in(sim.LongFailures),
+	plant("each-leader-names-its-own-plan", planFile, `[]any{span.First,`, `[]any{p.term, span.First,`).in(sim.LongFailures),
+	plant("planned-witness-stored-again", "internal/certifier/check/slices.go", `if !stored {`, `if !stored || b.plan != 0 {`).in(sim.LongFailures),
+	plant("planned-witness-taken-for-stored", stashFolder+"copies.go", `return bytes.Equal(stored.Witness, body.Witness) &&`, `return true || bytes.Equal(stored.Witness, body.Witness) &&`).
+		by("internal/certifier/check", "TestADamagedCopyOfAPlannedStepIsStoredAgain"),
+	plant("unsynced-witness-taken-for-stored", stashFolder+"load.go", ` && disk.MakeDurable(s.env.FS, f.name) == nil`, ``).
+		by("internal/certifier/check", "TestACopyThatAKilledSeatNeverSyncedIsSyncedBeforeItCounts"),
+	plant("unsynced-spends-taken-for-kept", "internal/certifier/check/kept/copies.go", `!f.open || `, ``).
+		by("internal/certifier/check", "TestACopyThatAKilledSeatNeverSyncedIsSyncedBeforeItCounts"),
+	plant("next-round-waits-for-room-that-later-ones-free", "internal/certifier/check/keep.go", `return b.plan != 0 && b.id.Round`, `return false && b.id.Round`).
+		by("internal/certifier/check", "TestTheNextRoundsPlannedSliceIsAttestedThoughItsShardHasNoRoom"),
 
 	plant("accepted-before-its-step", acceptFile, ` && a.cfg.Witnessed(b.Entry)`, ``).
 		by("internal/shard", "TestNoSpendIsAcceptedUntilEnoughSeatsHaveSavedItsEvidence"),

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/test/known"
 	"keelstone.example/keelstone/test/quick"
 )
 
@@ -56,8 +55,8 @@ func TestSpendsAreProvedThoughTheirGatewayRestartsAndEverySeatHasMissedARound(t 
 
 // In each storm a shard's only replica is cut from the sequencer past a deadline. A change to the product can take
 // a seed elsewhere, as it has the first two: see journal/bugs/cut-off-replica-delays-an-outcome.md.
-func TestOpenAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer(t *testing.T) {
-	known.Skip(t)
+func TestAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{7217751, 7218856, 9102550} {
 		pass(t, seed)
 	}

@@ -24,6 +24,7 @@ func buildOf(step wire.StepID) wire.StepID {
 type build struct {
 	id     wire.StepID // of its first step
 	leader string
+	plan   uint64            // see wire.SlicePart
 	steps  map[int]*arrivals // those that are not checked yet
 
 	facts     []attest.Fact // what each checked step has brought it to

@@ -67,21 +67,47 @@ func TestASeatProvesTheStatesOfAStepWhetherOrNotARoundTookIt(t *testing.T) {
 	}
 }
 
-func TestASeatNamesASpendsAcceptanceUntilItsDeadline(t *testing.T) {
+// traced asks about a spend that has no receipt, and then about the first of a deposit.
+func traced(ask func(any) []any, shard uint16, m *wire.Receipts) []wire.Found {
+	request := &wire.Trace{Tag: 5, Shard: shard, Bulk: wire.Bulk{Data: make([]byte, wire.ReceiptSize)}}
+	for entry := range wire.ReceiptsIn(m.Data) {
+		request.Data = append(request.Data, entry.Data[:wire.ReceiptSize]...)
+	}
+	return wire.FoundIn(ask(request)[0].(*wire.Traced).Data, 2)
+}
+
+func TestASeatNamesASpendsAcceptanceForAsLongAsItCanProveItsOutcome(t *testing.T) {
 	r, m := newRig(t, Config{}), receipts(0, 1)
-	ask, request := asGateway(r), &wire.Trace{Tag: 5, Bulk: wire.Bulk{Data: make([]byte, 2*wire.ReceiptSize)}}
-	request.Data[0] = 1
+	ask, last := asGateway(r), wire.CarriedRounds(r.Network)
 	r.send(shard0, m)
-	found, nothing := &wire.Traced{Tag: 5, Data: wire.AppendAnswer(nil, 1, wire.Accepted, wire.AcceptedBody(receiptsAt, 10))}, &wire.Traced{Tag: 5}
-	for _, c := range []struct {
-		shard uint16
-		round uint64
-		want  *wire.Traced
-	}{{0, 9, found}, {1, 9, nothing}, {0, 11, nothing}} {
-		r.subject().Brief(Brief{Certified: c.round})
-		request.Shard = c.shard
-		if got := ask(request); !reflect.DeepEqual(got, []any{c.want}) {
-			t.Fatalf("of shard %d in round %d it says %v", c.shard, c.round, got)
+	found := []wire.Found{{Place: 1, Position: receiptsAt, Deadline: 10}}
+	for round := range last + 2 {
+		if r.subject().Brief(Brief{Certified: round}); round > last {
+			found = nil
 		}
+		if got := traced(ask, 0, m); !reflect.DeepEqual(got, found) {
+			t.Fatalf("in round %d it says %v", round, got)
+		}
+	}
+}
+
+// Shard 1 is born in round 5.
+func TestASeatNamesTheShardThatAcceptedASpendBeforeASplit(t *testing.T) {
+	r, before, after := newRig(t, Config{}), receipts(4, 1), receipts(6, 1)
+	ask := asGateway(r)
+	r.subject().Brief(Brief{Settled: 4, Certified: 4, Cut: r.Genesis.Cut[:1]})
+	r.send(shard0, before)
+	r.brief.Settled, r.brief.Certified = 5, 5
+	r.subject().Brief(r.brief)
+	r.send(shard0, after)
+	if got := traced(ask, 1, after); got != nil {
+		t.Fatalf("it has searched what the old shard logged after the split, and says %v", got)
+	}
+	for range 2 {
+		if got := traced(ask, 1, before); !reflect.DeepEqual(got, []wire.Found{{Place: 1, Shard: 0, Position: receiptsAt, Deadline: 14}}) {
+			t.Fatalf("it says %v", got)
+		}
+		r.brief.Settled, r.brief.Certified = 8, 8
+		r.losePower()
 	}
 }

@@ -151,6 +151,7 @@ func (c *Checker) Brief(b Brief) {
 		c.stash.Forget(b.Certified)
 	}
 	c.brief = b
+	c.tracer.follow(b.Settled, b.Cut)
 	for _, s := range c.shards {
 		c.forgetSettled(s)
 	}

@@ -28,12 +28,31 @@ func (c *Checker) isExcused(m *wire.SlicePart) bool {
 	return self.Seat() >= 0 && excused.Has(self.Seat()) && !excused.Blocking()
 }
 
-func (c *Checker) stashTakes(shard uint16) bool { return c.stash.Takes(shard) && c.kept.HasRoom(shard) }
+func (c *Checker) stashTakes(shard uint16, overdraw bool) bool {
+	return c.stash.Takes(shard, overdraw) && c.kept.HasRoom(shard, overdraw)
+}
+
+// stashTakesPartOf has a planned slice wait until the copies that earlier runs stored are known.
+func (c *Checker) stashTakesPartOf(s *shard, b *build) bool {
+	return c.stashTakes(s.id, c.mayOverdraw(b)) && (b.plan == 0 || c.stash.Loaded())
+}
+
+// mayOverdraw reports whether a build may go past its shard's limits. Only later rounds free any room, so the next round
+// must not wait for it. A planned slice is stored once however often it is built, so repeats cannot use up what is left.
+func (c *Checker) mayOverdraw(b *build) bool { return b.plan != 0 && b.id.Round <= c.brief.Certified+1 }
+
+// headOf names a part in the stash. All the builds of one plan share a name.
+func (b *build) headOf(m *wire.SlicePart) carry.Head {
+	name := carry.Slice{Round: m.Round, Build: m.Build, Leader: b.leader}
+	if b.plan != 0 {
+		name = carry.Slice{Round: m.Round, Build: b.plan}
+	}
+	return carry.Head{Slice: name, Step: m.Step, First: m.PartFirst, Last: m.PartLast}
+}
 
 func (c *Checker) stashPart(s *shard, b *build, m *wire.SlicePart, leaves []proof.Leaf) {
 	if len(leaves) > 0 {
-		head := carry.Head{Slice: carry.Slice{Round: m.Round, Build: m.Build, Leader: b.leader}, Step: m.Step, First: m.PartFirst, Last: m.PartLast}
-		c.stash.AddPart(s.id, head, carry.Body{Leaves: leaves, Witness: m.Data})
+		c.stash.AddPart(s.id, b.headOf(m), carry.Body{Leaves: leaves, Witness: m.Data})
 	}
 }
 
@@ -64,11 +83,12 @@ func (c *Checker) keep(s *shard) {
 		for len(b.unsaved) > 0 && len(b.unsaved[0].Spends) == 0 {
 			c.spendsSaved(b, 1)
 		}
-		if len(b.unsaved) == 0 || !c.kept.Takes(s.id) {
+		if len(b.unsaved) == 0 || !c.kept.Takes(s.id, c.mayOverdraw(b)) {
 			continue
 		}
 		count, start := len(b.unsaved), c.env.Elapsed()
-		c.kept.Save(slices.DeleteFunc(slices.Clone(b.unsaved), func(step kept.Step) bool { return len(step.Spends) == 0 }), func(saved bool) {
+		steps := slices.DeleteFunc(slices.Clone(b.unsaved), func(step kept.Step) bool { return len(step.Spends) == 0 })
+		c.kept.Save(steps, b.plan != 0, func(saved bool) {
 			if saved {
 				c.lastSync = c.env.Elapsed() - start
 				c.spendsSaved(b, count)

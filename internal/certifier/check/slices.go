@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/vitals"
@@ -92,7 +93,7 @@ func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 	if b == nil {
 		b = s.begin(buildOf(m.StepID), from.Name, c.env.Shape)
 		b.keeps = c.env.Roster().Archive != ""
-		b.excused = c.isExcused(m)
+		b.excused, b.plan = c.isExcused(m), m.Plan
 	}
 	if m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
 		s.quietSince = now
@@ -169,7 +170,7 @@ func (s *shard) entriesOf(p *part) ([]*entry, bool) {
 // startPart starts checking the oldest part whose spends and earlier steps have been checked.
 func (c *Checker) startPart(s *shard) bool {
 	for _, b := range s.builds {
-		if len(b.waiting) > 0 && !c.stashTakes(s.id) {
+		if len(b.waiting) > 0 && !c.stashTakesPartOf(s, b) {
 			continue
 		}
 		for i, p := range b.waiting {
@@ -185,10 +186,12 @@ func (c *Checker) startPart(s *shard) bool {
 			var used []slots
 			var leaves []proof.Leaf
 			var err error
+			stored, copies := false, c.stash.Copies(s.id, b.headOf(p.SlicePart))
 			c.run(func() {
 				leaves, err = checkPart(b.tree, p.SlicePart, entries)
 				if err == nil {
 					used = slotsUsed(p.SlicePart, entries)
+					stored = copies.Have(carry.Body{Leaves: leaves, Witness: p.Data})
 				}
 				if err == nil && b.keeps {
 					spends = signedSpends(p.SlicePart, entries)
@@ -201,7 +204,9 @@ func (c *Checker) startPart(s *shard) bool {
 					c.reject(s, b, p, err)
 				default:
 					b.sources.add(entries, used)
-					c.stashPart(s, b, p.SlicePart, leaves)
+					if !stored {
+						c.stashPart(s, b, p.SlicePart, leaves)
+					}
 					c.accept(s, b, p, spends)
 				}
 			})

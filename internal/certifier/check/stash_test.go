@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -43,6 +44,9 @@ var (
 func receipts(round uint64, count int) *wire.Receipts {
 	deposits++
 	entry := wire.EntryReceipts{Position: receiptsAt, Deadline: round + wire.DeadlineRounds, Data: make([]byte, count*wire.ReceiptSize)}
+	for i := range count {
+		binary.BigEndian.PutUint64(entry.Data[i*wire.ReceiptSize:], deposits)
+	}
 	return &wire.Receipts{Deposit: deposits, Bulk: wire.Bulk{Data: entry.Append(nil)}}
 }
 

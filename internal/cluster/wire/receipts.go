@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -35,7 +36,8 @@ func (m *Receipts) Round() (round uint64) {
 // Saved answers Receipts once they are synced.
 type Saved struct{ Deposit uint64 }
 
-// Trace asks a seat whether it has a shard's receipts for some spends. Data is those receipts, up to MaxEntrySpends.
+// Trace asks a seat whether it has receipts for some spends that are now a shard's, though the one that it
+// split from may have accepted them. Data is those receipts, up to MaxEntrySpends.
 type Trace struct {
 	Tag   uint64
 	Shard uint16
@@ -44,9 +46,41 @@ type Trace struct {
 
 // Traced answers every Trace.
 type Traced struct {
-	Tag uint64
-	// Data has an Accepted answer for each spend that was found, whose tag is its place in the Trace.
-	Data []byte
+	Tag  uint64
+	Data []byte // is read with FoundIn
+}
+
+// Found is the latest receipt of one of a Trace's spends.
+type Found struct {
+	Place    int    // in the Trace
+	Shard    uint16 // that accepted it
+	Position proof.Position
+	Deadline uint64
+}
+
+// Follows reports whether a spend was accepted as f after it was as other. It has a second entry only once its first has expired.
+func (f Found) Follows(other Found) bool {
+	return cmp.Or(cmp.Compare(f.Deadline, other.Deadline), cmp.Compare(f.Shard, other.Shard), cmp.Compare(f.Position.Index, other.Position.Index)) > 0
+}
+
+const shardTagShift = 32
+
+// Append appends it to the Data of a Traced.
+func (f Found) Append(dst []byte) []byte {
+	return AppendAnswer(dst, uint64(f.Shard)<<shardTagShift|uint64(f.Place), Accepted, AcceptedBody(f.Position, f.Deadline))
+}
+
+// FoundIn returns the first few records of data, as far as they are well formed.
+func FoundIn(data []byte, most int) (all []Found) {
+	for len(all) < most {
+		a, rest, err := NextAnswer(data)
+		position, deadline, malformed := ParseAccepted(a.Body)
+		if err != nil || malformed != nil {
+			break
+		}
+		all, data = append(all, Found{int(uint16(a.Tag)), uint16(a.Tag >> shardTagShift), position, deadline}), rest
+	}
+	return all
 }
 
 // ReceiptSize is enough that nobody can find a second spend with another's receipt. An owner

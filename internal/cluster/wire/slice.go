@@ -51,6 +51,8 @@ type SlicePart struct {
 	PartFirst, PartLast uint8
 	// Excused has a bit for each seat that may attest the slice before it has synced the witness. It is the same in all its parts.
 	Excused uint8 `cbor:",omitempty"`
+	// Plan is set if the slice may be built again in the same steps, by any leader. It is the same in all parts of all those builds.
+	Plan uint64 `cbor:",omitempty"`
 	// Refs names the part's new leaves, in ID order. See AppendRef.
 	Base   uint64
 	Refs   []byte

@@ -79,3 +79,27 @@ func BenchmarkJoin(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*length), "ns/round")
 	b.ReportMetric(length/took.Seconds(), "rounds/simulated-s")
 }
+
+func TestAReplicaThatHearsNoSequencerHasEachRoundWithinATick(t *testing.T) {
+	const tick = 250 * time.Millisecond
+	w, whole := oldNetwork(), chaintest.New("net", proof.EmptyRoots(), 0)
+	whole.Keys = seatAll(oldNetwork(), whole, nil)
+	whole.Network.Committee = whole.Keys.Committee()
+	seatAll(w, whole, new([]proof.Handover))
+	for _, n := range w.Roster.Replicas(0)[1:] {
+		var self *simloop.Node
+		self = w.AddStub(n.Name, func(from roster.Node, m any) {
+			if m, ok := m.(*wire.RoundsRequest); ok && int(m.From) < len(whole.Rounds) {
+				self.Env.Send(from.Name, &wire.Rounds{Rounds: whole.Rounds[m.From:]})
+			}
+		})
+	}
+	k := startTicking(w, "aggregator-0-0", whole, tick)
+	for n := uint64(1); n <= 12; n++ {
+		whole.AddCut(proof.EvenCut(1), proof.EmptyRoots(), 0)
+		if w.Run(tick + 100*time.Millisecond); n > 3 && k.Number() != n {
+			t.Fatalf("it has round %d, and not %d", k.Number(), n)
+		}
+		w.Run(time.Second - tick - 100*time.Millisecond)
+	}
+}

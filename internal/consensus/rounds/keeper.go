@@ -51,6 +51,8 @@ type Keeper struct {
 	heardOf   uint64        // the newest verified, stored or not
 	heardCut  proof.Cut     // of that round
 	learnedAt time.Duration // when latest last rose; 0 if it has not
+	// announcedAt is when a round last came unasked.
+	announcedAt time.Duration
 
 	glanced  uint64 // see Newest
 	glancing bool
@@ -182,6 +184,14 @@ func (k *Keeper) Paused() bool {
 // it has no sign of a pause. That it has stored no round since then means nothing yet.
 func (k *Keeper) Resumed() bool { return k.Complete() && k.env.Elapsed() < k.resumedUntil }
 
+// Stopped reports whether a pause has lasted twice as long as it takes to count as one, or began before this process did.
+func (k *Keeper) Stopped() bool {
+	if k.learnedAt == 0 {
+		return k.env.Elapsed() >= k.resumedUntil
+	}
+	return k.Age() >= 2*PausedAfter(k.env.Network.RoundLength)
+}
+
 // PausedAfter is how long with no new round counts as a pause: five rounds, and
 // at least five seconds.
 func PausedAfter(roundLength time.Duration) time.Duration { return 5 * max(time.Second, roundLength) }
@@ -206,23 +216,30 @@ func (k *Keeper) Tick() {
 }
 
 func (k *Keeper) askForMissing() {
-	quiet := k.learnedAt == 0 || k.Age() > k.env.Network.RoundLength*3/2+k.Delay()
+	quiet := k.learnedAt == 0 || k.Age() > k.overdueAfter()
 	if quiet || !k.Polled() {
 		k.askCertifiers()
 	}
 	k.judge.AskSeats(k.env)
 	k.turn++
 	k.resizeWindow()
-	if quiet || k.heardOf > k.Number() {
+	if quiet || k.heardOf > k.Number() || k.unannounced() {
 		k.fetchNext()
 	}
 }
+
+func (k *Keeper) overdueAfter() time.Duration { return k.env.Network.RoundLength*3/2 + k.Delay() }
+
+// unannounced reports whether the rounds come only when they are asked for, as to a replica that is cut from
+// the sequencer. It then asks at each tick, or it would learn of every round only once the next was overdue.
+func (k *Keeper) unannounced() bool { return k.learnedAt-k.announcedAt > k.overdueAfter() }
 
 // Handle takes the messages that carry rounds or ask for them, and ignores others.
 func (k *Keeper) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Certified:
 		if !m.Round.Thin() {
+			k.announcedAt = k.env.Elapsed()
 			k.glance(m.Round)
 			k.take(candidate{Round: m.Round, seat: noSeat})
 		}
@@ -238,6 +255,7 @@ func (k *Keeper) Handle(from roster.Node, m any) {
 
 // Learn takes a round from this process itself.
 func (k *Keeper) Learn(round chain.Round) {
+	k.announcedAt = k.env.Elapsed()
 	k.glance(round)
 	k.take(candidate{Round: round, seat: noSeat})
 	k.store()

@@ -104,7 +104,7 @@ func (a Acceptance) since() uint64 {
 // carryForLookup is for a lookup whose shard is stranded. It reports whether the seats have answered it,
 // or may yet and there is no replica to ask meanwhile.
 func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
-	if d.tip.CutOf == nil || d.view.Mirror || d.tip.CutRound() > rt.ledIn+d.view.carriedRounds {
+	if d.tip.CutOf == nil || d.view.Mirror {
 		return false
 	}
 	c := d.view.carried.find(r.ID, d.view.carried.summitOf(d.tip))
@@ -125,6 +125,25 @@ func (d *Dispatcher) carryForLookup(r *request, rt *route) bool {
 	}
 	d.table.due[r.slot] = d.now + sweepEvery
 	return hopeful && !rt.lookups.open && d.waitsForSeats(r)
+}
+
+// carryForRepeat is for a spend that was traced late. It reports whether the seats have proved
+// its state spent, or may yet. No other proof counts, as the spend could be logged afresh.
+func (d *Dispatcher) carryForRepeat(r *request, rt *route) bool {
+	c := d.view.carried.find(r.ID, d.view.carried.summitOf(d.tip))
+	if c.at != nil && d.finishIfSpent(r, c.complete(r.ID), c.at.evidence) {
+		return true
+	}
+	if r.carriedAt == 0 {
+		r.carriedAt, rt.carries.urgent = d.now, true
+		d.askSeats(r, rt, 0, false)
+	}
+	if !rt.spends.open && d.waitsForSeats(r) {
+		d.wakeBy(r, d.now+sweepEvery)
+		return true
+	}
+	r.tracing, r.carriedAt, r.askedSeatsIn, r.seatsAsked = traced, 0, 0, 0 // it may yet be accepted
+	return false
 }
 
 // askSeats has a state's proof carried to the newest round.

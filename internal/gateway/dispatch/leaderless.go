@@ -30,14 +30,19 @@ func (d *Dispatcher) takeFollowersAnswer(r *request, a wire.Answer, evidence *ne
 		return
 	}
 	d.stopAsking(r)
-	if isProof(a, evidence) {
-		state, err := evidence.State(r.ID, a.Body, proof.Freshness{MaxAge: proof.AnyAge})
-		if err == nil && state.Spent && r.Spend.Verify(d.view.network) == nil {
-			d.finish(r, Reply{Outcome: r.outcomeIn(state.Payload), Evidence: evidence, Proof: a.Body}, d.timing.BriefHold)
-			return
-		}
+	if !isProof(a, evidence) || !d.finishIfSpent(r, a.Body, evidence) {
+		d.attend(r)
 	}
-	d.attend(r)
+}
+
+// finishIfSpent ends an unaccepted spend, and reports so, if a proof shows its state spent.
+func (d *Dispatcher) finishIfSpent(r *request, stateProof []byte, evidence *netview.Round) bool {
+	state, err := evidence.State(r.ID, stateProof, proof.Freshness{MaxAge: proof.AnyAge})
+	spent := err == nil && state.Spent && r.Spend.Verify(d.view.network) == nil
+	if spent {
+		d.finish(r, Reply{Outcome: r.outcomeIn(state.Payload), Evidence: evidence, Proof: stateProof}, d.timing.BriefHold)
+	}
+	return spent
 }
 
 // outcomeIn is that of a spend whose state is bound to a payload.

@@ -170,6 +170,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	}
 	switch {
 	case d.now <= end && d.traces(r, rt):
+	case d.now <= end && r.tracing == tracedLate && d.carryForRepeat(r, rt):
 	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():
 		if !d.asksFollower(r, rt) {
 			d.giveUp(r, d.shardDown())
@@ -237,7 +238,10 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	}
 	// A shard that is catching up is late and not dead, and the seats have their hands full with its backlog.
 	// But one whose replicas apply no rounds, as on full disks, sends no proof however long it is waited for.
-	applying := rt.hasApplied(r.decidedIn) || d.now-rt.advancedAt <= electionWait
+	applying := rt.hasApplied(r.decidedIn) || d.now-rt.advancedAt <= d.applyWait()
+	if passed && applying && !rt.hasApplied(r.decidedIn) {
+		d.wakeBy(r, rt.advancedAt+d.applyWait())
+	}
 	// The seats are asked before a replica's time is up, or the client would wait for the two in turn.
 	unanswered := r.probedAt != 0 && d.now-r.probedAt >= recheckEvery
 	doubted := !rt.catchingUp || !applying || !covered || unanswered || !d.waitsForProof(r, rt)
@@ -261,6 +265,15 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	case !d.asking(r, rt) && rt.probes.clear(r, d.now):
 		d.ask(r, rt, &rt.probes, probeTry)
 	}
+}
+
+// applyWait is how long a shard that is catching up may go without applying a round, once spends are past their deadline.
+// A backlog's rounds take long, and all their proofs would cost the seats much. A few proofs cost them little.
+func (d *Dispatcher) applyWait() time.Duration {
+	if d.Pending() <= askedOfAll {
+		return standstillWait
+	}
+	return electionWait
 }
 
 // waitsForProof reports whether a decided spend's proof may yet come. A slow shard is not a silent one:

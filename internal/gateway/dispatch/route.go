@@ -28,7 +28,6 @@ type route struct {
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
-	ledIn      uint64  // and the newest round then, or when the route was made
 	followed   bool    // see stillLeads
 	countedAt  Instant // when that was worked out
 	catchingUp bool    // its leader says so
@@ -116,7 +115,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, reports: d.view.Nodes.Shard(shard), leaderSeen: d.now, ledIn: d.tip.CutRound(),
+		shard: shard, reports: d.view.Nodes.Shard(shard), leaderSeen: d.now,
 		advancedAt: d.now, currentAt: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
@@ -140,7 +139,7 @@ func (d *Dispatcher) followLeader(rt *route, leader target) {
 	if !p.open {
 		return
 	}
-	rt.leaderSeen, rt.ledIn = d.now, d.tip.CutRound()
+	rt.leaderSeen = d.now
 	// A leader that was only slow to report keeps its path, and is sent nothing twice.
 	if leader != rt.leader {
 		rt.leader, rt.moved = leader, true

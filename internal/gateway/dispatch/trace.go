@@ -12,7 +12,7 @@ import (
 )
 
 // A spend for a shard that has no leader may have been accepted by way of a gateway that is gone. The seats have the
-// shard's receipts, so they are asked before it is refused. If three name one place in the log, one of them is
+// receipts, so they are asked before it is refused. If three name one place in one shard's log, one of them is
 // honest. The spend is then accepted here too, and gets its outcome as any other would (carry.go).
 
 const (
@@ -28,27 +28,21 @@ const (
 	untraced tracing = iota
 	beingTraced
 	traced
+	tracedLate // a round has taken its entry, but it came too late to be told that it is accepted
 )
 
 // trace is a batch of spends that the seats are asked about.
 type trace struct {
 	tags    []uint64
 	digests []byte
-	shard   uint16
 	sentAt  Instant
 }
 
 // tally is the seats' answers to one trace.
 type tally struct {
-	count  int               // of spends
-	silent []roster.Node     // have yet to answer
-	named  map[receipt]uint8 // a bit for each seat
-}
-
-type receipt struct {
-	place    int // in the trace
-	position proof.Position
-	deadline uint64
+	count  int                  // of spends
+	silent []roster.Node        // have yet to answer
+	named  map[wire.Found]uint8 // a bit for each seat
 }
 
 // tallies holds those that are open, by their tags. It is safe for concurrent use.
@@ -60,7 +54,7 @@ type tallies struct {
 func (ts *tallies) open(tag uint64, count int, asked []roster.Node) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	ts.byTag[tag] = &tally{count, slices.Clone(asked), map[receipt]uint8{}}
+	ts.byTag[tag] = &tally{count, slices.Clone(asked), map[wire.Found]uint8{}}
 }
 
 // take counts an answer, and reports whether that settles its trace.
@@ -72,14 +66,9 @@ func (ts *tallies) take(from roster.Node, m *wire.Traced) bool {
 		return false
 	}
 	t.silent = slices.DeleteFunc(t.silent, isSender)
-	for data, left := m.Data, t.count; left > 0; left-- {
-		a, rest, err := wire.NextAnswer(data)
-		if err != nil {
-			break
-		}
-		data = rest
-		if position, deadline, err := wire.ParseAccepted(a.Body); err == nil && a.Tag < uint64(t.count) {
-			t.named[receipt{int(a.Tag), position, deadline}] |= 1 << from.Seat()
+	for _, found := range wire.FoundIn(m.Data, t.count) {
+		if found.Place < t.count {
+			t.named[found] |= 1 << from.Seat()
 		}
 	}
 	return t.settled()
@@ -100,7 +89,7 @@ func (t *tally) settled() bool {
 }
 
 // end closes a trace if it is settled or late. It returns the latest acceptance of each of its spends, or a zero one.
-func (ts *tallies) end(q *trace, late bool) (places []Acceptance, ended bool) {
+func (ts *tallies) end(q *trace, late bool) (places []wire.Found, ended bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	t := ts.byTag[q.tags[0]]
@@ -108,11 +97,10 @@ func (ts *tallies) end(q *trace, late bool) (places []Acceptance, ended bool) {
 		return nil, false
 	}
 	delete(ts.byTag, q.tags[0])
-	places = make([]Acceptance, t.count)
-	for r, seats := range t.named {
-		old := &places[r.place]
-		if bits.OnesCount8(seats) >= honestWord && r.position.Index > old.Position.Index {
-			*old = Acceptance{Shard: q.shard, Position: r.position, Deadline: r.deadline}
+	places = make([]wire.Found, t.count)
+	for found, seats := range t.named {
+		if bits.OnesCount8(seats) >= honestWord && found.Follows(places[found.Place]) {
+			places[found.Place] = found
 		}
 	}
 	return places, true
@@ -123,7 +111,7 @@ func (d *Dispatcher) traces(r *request, rt *route) bool {
 	if r.tracing != untraced || rt.spends.open {
 		return r.tracing == beingTraced && !rt.spends.open
 	}
-	if d.now-rt.leaderSeen <= min(standstillWait, 2*d.view.round) || d.tip.CutOf == nil || !d.inTouch || d.view.Mirror || d.tip.CutRound() > rt.ledIn+d.view.carriedRounds {
+	if d.now-rt.leaderSeen <= min(standstillWait, 2*d.view.round) || d.tip.CutOf == nil || !d.inTouch || d.view.Mirror {
 		return false
 	}
 	q, digest := &rt.trace, wire.ReceiptOf(r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
@@ -140,7 +128,7 @@ func (d *Dispatcher) flushTrace(rt *route) {
 	if len(q.tags) == 0 || len(q.tags) < wire.MaxEntrySpends && q.sentAt != 0 && d.now-q.sentAt < sweepEvery {
 		return
 	}
-	rt.trace, q.shard, q.sentAt = trace{sentAt: d.now}, rt.shard, d.now
+	rt.trace, q.sentAt = trace{sentAt: d.now}, d.now
 	seats := d.view.seats()
 	d.view.tallies.open(q.tags[0], len(q.tags), seats)
 	for _, seat := range seats {
@@ -164,16 +152,20 @@ func (d *Dispatcher) attendTraces() {
 		if !ended {
 			d.traced = append(d.traced, q)
 		}
-		for i, place := range places {
+		for i, found := range places {
 			r, _ := d.table.find(q.tags[i])
 			if r == nil || r.state.logged() {
 				continue
 			}
 			r.tracing = traced
-			// Past its deadline, a spend that is sent again is to be logged afresh. And a leader speaks for itself.
-			if d.cameBefore(r, place.Deadline) && !d.owners[r.ID[0]].spends.open {
+			place := Acceptance{Shard: found.Shard, Position: found.Position, Deadline: found.Deadline}
+			switch covered, _ := d.progress(place); {
+			case place.Deadline == 0 || d.owners[r.ID[0]].spends.open: // a leader speaks for itself
+			case d.cameBefore(r, place.Deadline):
 				r.toLeader.open = false
 				d.notifyAll(r, place)
+			case covered: // otherwise it has expired, and is to be logged afresh
+				r.tracing = tracedLate
 			}
 			d.attend(r)
 		}

@@ -173,11 +173,13 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 // answerTrace plays an honest seat.
 func (n *Network) answerTrace(m *wire.Trace) *wire.Traced {
 	answer := &wire.Traced{Tag: m.Tag}
-	for _, e := range n.Shards[m.Shard].Log {
-		logged := wire.ReceiptOf(e.Spend.Append(nil))
-		for place, digest := range wire.EachReceipt(m.Data) {
-			if digest == logged {
-				answer.Data = wire.AppendAnswer(answer.Data, uint64(place), wire.Accepted, wire.AcceptedBody(e.Position, e.Deadline))
+	for _, span := range n.Chain.Latest().Cut {
+		for _, e := range n.Shards[span.Shard].Log {
+			logged := wire.ReceiptOf(e.Spend.Append(nil))
+			for place, digest := range wire.EachReceipt(m.Data) {
+				if digest == logged {
+					answer.Data = wire.Found{Place: place, Shard: span.Shard, Position: e.Position, Deadline: e.Deadline}.Append(answer.Data)
+				}
 			}
 		}
 	}

@@ -68,7 +68,7 @@ func (p *Proposer) redoShortSlice(depth int) {
 	}
 	round := l.Round() + uint64(depth) + 1
 	due := fence.Due{Round: round, Index: p.Dues(l.End()).Of(round)}
-	if l.Overlays()[depth].Cut.Index < due.Index && due.Index <= l.End() && due != p.redone {
+	if l.Overlays()[depth].Cut.Index < due.Index && due.Index <= l.End() && due != p.redone && !p.putsOff(round) {
 		p.redone = due
 		l.KeepOverlays(depth)
 	}

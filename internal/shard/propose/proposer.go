@@ -13,6 +13,8 @@
 //
 // A busy shard has five seats check a slice, and calls the others only if those are late (reserves.go).
 //
+// When rounds have stopped, a slice follows a plan, so that the seats need not store it again each time that it is built (plan.go).
+//
 // A shard sends each step, numbered from 0 to 255, in parts: runs of whole subtrees
 // that end once they pass 512 KiB. A certifier checks them in parallel and in any
 // order, ignores one that overlaps another, and drops the slice if one fails. Once a

@@ -234,10 +234,10 @@ func (s *slice) bypassForwarders() {
 	}
 }
 
-// redoStranded drops an unsealed slice that is stranded, and all that stands on it.
+// redoStranded drops an unsealed slice that is stranded or needs a plan, and all that stands on it.
 func (p *Proposer) redoStranded(sealed int) {
 	for depth, o := range p.ledger.Overlays() {
-		if s := p.sliceOf(o); depth >= sealed && s != nil && s.staff.stranded {
+		if s := p.sliceOf(o); depth >= sealed && s != nil && (s.staff.stranded || s.needsPlan()) {
 			p.ledger.KeepOverlays(depth)
 			return
 		}

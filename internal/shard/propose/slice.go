@@ -43,6 +43,7 @@ type slice struct {
 	reached [proof.CommitteeSize]int // how many of its steps each seat has attested
 	excused ballot.Seats             // from waiting for its witness to be synced
 	keptBy  int                      // how many new ballots have kept it
+	plan    *plan                    // nil for an ordinary slice; it is set before the first step is built
 }
 
 // step is a slice as far as one of its steps.
@@ -91,6 +92,9 @@ func (s *slice) Open() bool { return s.state == open }
 // Add implements ledger.Witness.
 func (s *slice) Add(p tree.Part, base uint64, places []ledger.Place) {
 	part := &wire.SlicePart{StepID: s.id, Term: s.p.term, PartFirst: p.First, PartLast: p.Last, Excused: uint8(s.excused), Base: base, Bulk: wire.Bulk{Data: p.Witness}}
+	if s.plan != nil {
+		part.Plan = s.plan.name
+	}
 	part.Refs = make([]byte, 0, len(p.Picks)*wire.RefSize)
 	for _, pick := range p.Picks {
 		part.Refs = wire.AppendRef(part.Refs, places[pick].Entry, places[pick].Slot)

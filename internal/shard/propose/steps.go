@@ -20,6 +20,7 @@ type stretch struct {
 	splits   bool   // it ends in a split
 	due      bool   // the round must go further than where it starts
 	deadline uint64 // of its first spend
+	plan     *plan  // that it is a step of, if any
 }
 
 // work makes the next move on the newest slice, or starts one. unsealed is the
@@ -80,9 +81,9 @@ func (p *Proposer) finish(s *slice, round uint64) {
 	last := p.nextStretch(s, round, p.flow.LastStepLimit(), p.ripeEnd(s))
 	switch {
 	case s == nil:
-		p.takeStep(p.newSlice(round), last, finished)
+		p.takeStep(p.newSlice(round), last, p.stateAfter(last, round))
 	case (last.weight > 0 || last.splits) && len(s.steps) <= math.MaxUint8:
-		p.takeStep(s, last, finished)
+		p.takeStep(s, last, p.stateAfter(last, round))
 	default:
 		s.state = finished
 		s.endOnLatest()
@@ -150,9 +151,12 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int, end uint64) st
 		parent, room = s.parent, p.flow.SliceLimit()-s.weight
 	}
 	leafRoom, due := l.OverlayRoom(), p.Dues(l.End()).Of(round)
+	if step, planned := p.plannedStretch(s, round, due); planned {
+		return step
+	}
 	next.due = due > next.cut.Index
 	for _, e := range l.Between(next.cut.Index, min(max(end, next.cut.Index), parent.Index+wire.MaxSliceEntries-1)) {
-		if min(wire.LoggedIn(e.Deadline), p.cfg.Rounds.Newest()) >= round { // that round is certified, and no proof is sought in its witnesses
+		if p.loggedSince(e, round) {
 			break
 		}
 		if e.Deadline >= round {
@@ -178,6 +182,11 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int, end uint64) st
 	return next
 }
 
+// loggedSince reports whether a round was certified before an entry was logged. No proof of the entry is sought in that round's witnesses.
+func (p *Proposer) loggedSince(e *ledger.Entry, round uint64) bool {
+	return min(wire.LoggedIn(e.Deadline), p.cfg.Rounds.Newest()) >= round
+}
+
 // takeStep starts to build a step, and leaves its slice in a state.
 func (p *Proposer) takeStep(s *slice, next stretch, then state) {
 	st := &step{last: then == finished, start: p.env.Elapsed(), end: next.cut.Index, weight: s.weight + next.weight}
@@ -188,6 +197,7 @@ func (p *Proposer) takeStep(s *slice, next stretch, then state) {
 	s.steps, s.weight, s.state = append(s.steps, st), st.weight, then
 	p.supply(s.staff.called, p.ledger.Top().Index, st.end)
 	if len(s.steps) == 1 {
+		s.plan = next.plan
 		p.ledger.Build(next.cut, s)
 	} else {
 		p.ledger.Extend(next.cut)

@@ -30,8 +30,11 @@ type Head struct {
 // Slice names one attempt at a round. It may never have been certified.
 type Slice struct {
 	Round, Build uint64
-	Leader       string
+	Leader       string // empty if Build is the name of a plan, which any leader builds alike
 }
+
+// Planned reports whether the same parts may come again.
+func (s Slice) Planned() bool { return s.Leader == "" }
 
 // Body is what a part shows.
 type Body struct {

@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -53,11 +54,7 @@ func (k *Slices) serve(to roster.Node, m *Request) {
 	}
 	var names []string
 	if s := k.shards[m.Shard]; s != nil {
-		for _, f := range s.from(m.Round) {
-			if f.last == s.lastOf(m.Round) {
-				names = append(names, f.name)
-			}
-		}
+		names = s.copiesOf(m.Round).names
 	}
 	var page *Page
 	var err error
@@ -101,7 +98,7 @@ again:
 	}
 }
 
-// readHeads lists the steps of the slices that start as a request's does, oldest first.
+// readHeads lists the steps of the slices that start as a request's does. Each comes after those that it could follow.
 func readHeads(files disk.FS, names []string, m *Request) (steps []stored, err error) {
 	for _, name := range names {
 		err := scan(files, name, func(f disk.File, offset int64) (int64, error) {
@@ -122,6 +119,7 @@ func readHeads(files disk.FS, names []string, m *Request) (steps []stored, err e
 			return nil, err
 		}
 	}
+	slices.SortStableFunc(steps, func(a, b stored) int { return cmp.Compare(a.Fact.Added, b.Fact.Added) })
 	return steps, nil
 }
 

@@ -41,7 +41,7 @@ func (k *keeper) start(t *testing.T) {
 }
 
 func (k *keeper) save(round uint64) (saved bool) {
-	k.Save([]Step{{Fact: attest.Fact{Round: round}, Spends: [][]byte{make([]byte, 100)}}}, func(ok bool) { saved = ok })
+	k.Save([]Step{{Fact: attest.Fact{Round: round}, Spends: [][]byte{make([]byte, 100)}}}, false, func(ok bool) { saved = ok })
 	k.Run(time.Second)
 	return saved
 }

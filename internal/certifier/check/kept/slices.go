@@ -35,6 +35,10 @@ const (
 	// shortRoom its leader is to refuse new spends. Those that it has accepted may use all but leastRoom.
 	shortRoom, leastRoom = 256 << 20, 16 << 20
 
+	// overdraft is what the slices that rounds wait for may take beyond that, while the disk has overdraftFloor free.
+	// It is over three of the largest.
+	overdraft, overdraftFloor = 1 << 30, 2 * leastRoom
+
 	stallAfter = time.Second
 )
 
@@ -113,12 +117,22 @@ func (k *Slices) Short(shard uint16) bool {
 // Stalled reports whether the disk keeps a shard's spends from being saved: a write has been under
 // way for stallAfter, or there is no room. A shard that has filled its own room on a disk that has
 // enough for the others does not count, as a leader that lies could then hold the rounds for ever.
+// Nor does a disk that the stash has filled: only later rounds free that, so a round must not wait for it without end.
 func (k *Slices) Stalled(shard uint16) bool {
 	s, now := k.shard(shard), k.env.Elapsed()
 	hung := k.WritingFor(shard) >= stallAfter
 	failed := s.fullTill > 0 && now < s.fullTill+stallAfter // which covers the next try
-	cramped := k.room(shard) < leastRoom && k.free < shortRoom
+	cramped := k.room(shard) < leastRoom && k.free < shortRoom && !k.roundsWouldMakeRoom()
 	return hung || failed || cramped
+}
+
+// roundsWouldMakeRoom is false if something else has filled the disk, as a seat leaves leastRoom free.
+func (k *Slices) roundsWouldMakeRoom() bool {
+	var stashed int64
+	for shard := range k.shards {
+		stashed += k.stashed(shard)
+	}
+	return k.free >= leastRoom && stashed >= leastRoom
 }
 
 // WritingFor is how long a shard's write has been under way, if one is.
@@ -130,20 +144,28 @@ func (k *Slices) WritingFor(shard uint16) time.Duration {
 }
 
 // Takes reports whether Save may be called for a shard: it has room, and no write is under way.
-func (k *Slices) Takes(shard uint16) bool { return k.shard(shard).idle() && k.HasRoom(shard) }
+func (k *Slices) Takes(shard uint16, overdraw bool) bool {
+	return k.shard(shard).idle() && k.HasRoom(shard, overdraw)
+}
 
 // HasRoom reports whether more of a shard's may be written. If something else has taken
 // the room that its leader counted on, it keeps that while the disk has enough for the others.
-func (k *Slices) HasRoom(shard uint16) bool {
-	return k.room(shard) >= leastRoom || k.free >= shortRoom && k.held(shard) < k.shard(shard).promised
+func (k *Slices) HasRoom(shard uint16, overdraw bool) bool {
+	beyond := k.held(shard) - k.shard(shard).promised
+	return k.room(shard) >= leastRoom || k.free >= shortRoom && beyond < 0 || overdraw && k.free >= overdraftFloor && beyond < overdraft
 }
 
 // Save syncs some steps of one slice, whose earlier steps it has saved. done hears false if the disk was full.
-func (k *Slices) Save(steps []Step, done func(saved bool)) {
+// If the slice is planned, it leaves out the steps that it has from an earlier build.
+func (k *Slices) Save(steps []Step, planned bool, done func(saved bool)) {
 	fact, buffer := steps[0].Fact, buffers.Get().(*[]byte)
+	var earlier copies
+	if planned {
+		earlier = k.shard(fact.Shard).copiesOf(fact.Round)
+	}
 	k.shard(fact.Shard).append(fact.Round, func() []byte {
 		records := (*buffer)[:0]
-		for _, step := range steps {
+		for _, step := range earlier.lacking(k.env.FS, steps) {
 			h := head{Fact: step.Fact, From: step.From}
 			for _, piece := range step.Spends {
 				h.Size += len(piece)

@@ -61,9 +61,9 @@ func spendsOf(round uint64) []byte {
 // keep reports whether the seat has attested the round's slice.
 func (s *seat) keep(round uint64) (saved bool) {
 	s.rounds.Add(chain.Round{Block: chain.Block{Header: proof.Header{Round: round}, Frontier: make([]proof.Hash, bits.OnesCount64(round))}})
-	if s.slices.Takes(0) {
+	if s.slices.Takes(0, false) {
 		step := Step{Fact: attest.Fact{Round: round, After: proof.Hash{1}, Added: 40}, Spends: [][]byte{spendsOf(round)}}
-		s.slices.Save([]Step{step}, func(ok bool) { saved = ok })
+		s.slices.Save([]Step{step}, false, func(ok bool) { saved = ok })
 	}
 	s.Run(time.Second)
 	return saved

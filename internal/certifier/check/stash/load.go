@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"keelstone.example/keelstone/internal/certifier/check/carry"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -51,7 +52,8 @@ func (s *Stash) stamp() int64 {
 	return s.stamped
 }
 
-// load reads files one at a time. It syncs none, as a seat answers only for what it has written since it started.
+// load reads files one at a time. A killed process may have left any unsynced, so a seat answers only for what it has
+// written since it started, and for the files with planned slices, which it syncs here.
 func (s *Stash) load(files []found) {
 	if len(files) == 0 {
 		waiting := s.waiting
@@ -69,8 +71,13 @@ func (s *Stash) load(files []found) {
 		find = findReceipts
 	}
 	var err error
-	s.env.Go(func() { err = scan(s.env.FS, read, find) }, func() {
+	s.env.Go(func() {
+		err = scan(s.env.FS, read, find)
+		planned := slices.ContainsFunc(read.parts, func(p carry.Part) bool { return p.Slice.Planned() })
+		read.synced = planned && disk.MakeDurable(s.env.FS, f.name) == nil
+	}, func() {
 		s.noteUnread(f.name, err)
+		f.synced = read.synced
 		f.busy, f.size, f.memory, f.parts, f.receipts = false, read.size, read.memory, slices.Clip(read.parts), read.receipts
 		f.in.bytes, f.in.memory = f.in.bytes+f.size, f.in.memory+f.memory
 		next()

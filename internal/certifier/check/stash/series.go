@@ -37,6 +37,7 @@ type series struct {
 	queue    []record
 	waiting  []func() // for the queue
 	deposits []uint64 // the latest that have been added
+	reached  uint64   // the highest log index of their receipts
 
 	writing      bool
 	writingSince time.Duration
@@ -50,6 +51,7 @@ type file struct {
 	open         bool   // this process made it, and may add to it
 	tail         []byte // then, what it has in its last block, which the next write begins with
 	busy         bool   // a job is reading or writing it
+	synced       bool   // all that is known of it is on the disk
 
 	parts    []carry.Part
 	receipts []wire.EntryReceipts
@@ -159,7 +161,7 @@ func (s *series) openFile(round uint64) *file {
 	}
 	last := max(round, s.stash.certified) + fileSpan - 1
 	name := fmt.Sprintf(fileName, last, s.kind, s.shard, s.stash.stamp())
-	s.files = append(s.files, &file{name: path.Join(Dir, name), last: last, open: true})
+	s.files = append(s.files, &file{name: path.Join(Dir, name), last: last, open: true, synced: true})
 	return s.files[len(s.files)-1]
 }
 

@@ -29,6 +29,7 @@ const (
 	// Memory is bounded by the same limit: a byte that stays there counts as memoryWeight bytes of disk.
 	memoryWeight, recordMemory = 32, 256
 	// A shard is short of room once this fraction of its limit is left. That is for the spends that it has already logged.
+	// The slices that rounds wait for may overdraw the limit by as much.
 	lastFraction = 8
 
 	// maxUnwritten bounds the memory that a shard's queue can take, on a disk that has fallen behind.
@@ -99,12 +100,17 @@ func (s *Stash) SyncReceipts(shard uint16, m *wire.Receipts, done func()) {
 		return
 	}
 	of.receipts.deposits = append(of.receipts.deposits[max(len(of.receipts.deposits)-latestDeposits+1, 0):], m.Deposit)
-	of.receipts.add(receiptsRecord(m))
+	if news := of.receipts.lacking(m); len(news.Data) > 0 {
+		of.receipts.add(receiptsRecord(news))
+	}
 	of.receipts.sync(done)
 }
 
 // latestDeposits is how many are known again. A leader has one under way at a time.
 const latestDeposits = 8
+
+// Loaded reports whether all that earlier runs have stored is known.
+func (s *Stash) Loaded() bool { return s.loaded }
 
 // WhenLoaded calls f once Parts and Receipts include what earlier runs have stored.
 func (s *Stash) WhenLoaded(f func()) {
@@ -125,7 +131,10 @@ func (s *Stash) Parts() (parts []carry.Part) {
 	return parts
 }
 
-// Receipts returns those of a shard whose deadlines have not passed.
+// Shards lists those that it may have anything of.
+func (s *Stash) Shards() []uint16 { return slices.Sorted(maps.Keys(s.shards)) }
+
+// Receipts returns those of a shard whose spends' outcomes the witnesses can still prove.
 func (s *Stash) Receipts(shard uint16) (open []wire.EntryReceipts) {
 	if s.shards[shard] == nil {
 		return nil
@@ -133,7 +142,9 @@ func (s *Stash) Receipts(shard uint16) (open []wire.EntryReceipts) {
 	for _, f := range s.shards[shard].receipts.files {
 		open = append(open, f.receipts...)
 	}
-	return slices.DeleteFunc(open, func(r wire.EntryReceipts) bool { return r.Deadline < s.certified })
+	return slices.DeleteFunc(open, func(r wire.EntryReceipts) bool {
+		return wire.LoggedIn(r.Deadline)+wire.CarriedRounds(s.env.Network) < s.certified
+	})
 }
 
 // Bytes is how much of the disk a shard takes, or is about to.
@@ -148,9 +159,12 @@ func (s *Stash) weight(shard uint16) int64 {
 }
 
 // Takes reports whether more of a shard's may be added. Its limit is its own, so one that lies displaces nothing of the others'.
-func (s *Stash) Takes(shard uint16) bool {
-	of := s.shard(shard)
-	return s.weight(shard) < s.limit && of.witnesses.unwritten+of.receipts.unwritten < maxUnwritten
+func (s *Stash) Takes(shard uint16, overdraw bool) bool {
+	of, limit := s.shard(shard), s.limit
+	if overdraw {
+		limit += limit / lastFraction
+	}
+	return s.weight(shard) < limit && of.witnesses.unwritten+of.receipts.unwritten < maxUnwritten
 }
 
 // Short reports whether a shard should take no new spends, as this seat is near its limit or cannot write.
