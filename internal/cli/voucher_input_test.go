@@ -63,7 +63,7 @@ func TestVoucherCommandsUseAllTheirInputOrFail(t *testing.T) {
 			u.run(3, "voucher claim NET --wallet bob %s", links[0])
 		}
 		a, b := u.issue("bank", "A", 1, 1)[0], u.issue("bank", "B", 1, 1)[0]
-		for _, bad := range []string{a[:90] + "," + b, "K" + a[1:] + "," + b, b + "," + a[10:], a + b, a + "\nbob\n"} {
+		for _, bad := range []string{a[:90] + "," + b, "K" + a[1:] + "," + b, b + "," + a[10:], a + b, a + "\nbob\n", ""} {
 			u.save("list.csv", bad)
 			u.run(1, "voucher take-back NET --wallet bank --links list.csv")
 		}

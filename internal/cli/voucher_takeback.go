@@ -41,6 +41,9 @@ Exit codes: 0 each link is taken back or claimed, 6 some are not settled (run it
 			}
 			links = append(links, link)
 		}
+		if len(links) == 0 { // as a failed export leaves it
+			return fmt.Errorf("%s has no link", path)
+		}
 		done, err := readSettledLinks(inWallet(cmd, "settled-links"), w.Issuer())
 		if err != nil {
 			warn(cmd, "every link must be looked up again: %v", err)
