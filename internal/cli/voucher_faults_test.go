@@ -159,6 +159,8 @@ func (u *unlucky) try(d *frailDisk, faulty bool, input io.Reader, format string,
 	line := strings.ReplaceAll(fmt.Sprintf(format, a...), "@", d.root+"/")
 	var out bytes.Buffer
 	code = Run(ctx, append(strings.Fields("voucher "+line), "--json", "--network", u.path("net")), input, &out, io.Discard)
+	// A write that the command has given up on would end with its process. This clock moves only once all such have ended.
+	time.Sleep(time.Millisecond)
 	_ = json.Unmarshal(out.Bytes(), &result) // a caller that needs it finds it missing
 	if left != nil {
 		code = -1
