@@ -1,10 +1,12 @@
 package certifier
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier/repair"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/rosters"
@@ -12,6 +14,14 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
+
+// StoredIncarnation returns the one that a start would take up. It is not known if the ballot file cannot be read,
+// or is from a later generation than the node's entry.
+func StoredIncarnation(env loop.Env) (_ roster.Incarnation, known bool) {
+	state, readable := inspectBallot(env)
+	held := cmp.Or(state.Seat, new(heldSeat))
+	return held.Incarnation, readable && env.Entry().Generation() >= held.Generation
+}
 
 // startChain runs the seat's part in the chain of rosters. That needs nothing of the rounds, so it goes on while they are paused.
 func (c *Certifier) startChain() (err error) {

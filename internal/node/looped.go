@@ -131,6 +131,7 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 		}
 		cfg.Proven = func() { n.stamps.start(life, data, n.log) }
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
+		cfg.Incarnation = func() (roster.Incarnation, bool) { return certifier.StoredIncarnation(env) }
 		approved := n.followApprovals(life, env)
 		cfg.Start = func(s certifier.Standing) (rollback.Logic, error) {
 			return n.startCertifier(life, env, s, moves, approved)

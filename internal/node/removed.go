@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -29,6 +30,8 @@ const (
 	lookEvery = 100 * time.Millisecond
 	// A removed node asks the certifiers at first each second, and in the end this rarely.
 	rarestAsk = 8 * time.Second
+	// showMoveEvery is how often a certifier that has moved asks whether that counts.
+	showMoveEvery = 500 * time.Millisecond
 	// dismissalPatience is short, as a successor may be waiting for this process to leave its folder.
 	dismissalPatience = 2 * time.Second
 )
@@ -72,12 +75,13 @@ type removed struct {
 // wait returns errReturned if the node is to run again. Otherwise its error is config.ErrRetired.
 func (r removed) wait(ctx context.Context) error {
 	f := r.folder
-	if now, _ := f.Roster.Node(f.Name); now.Key.Equal(ed25519.PublicKey(f.PublicKey[:])) && now.Instance > f.Instance {
-		return fmt.Errorf("%w; its key now serves at %s, so destroy this copy once that one runs", config.ErrRetired, now.Address)
+	gone := moved(f)
+	if gone != nil && f.View.Counts() {
+		return gone
 	}
 	key, err := f.Signer()
 	if err != nil {
-		return fmt.Errorf("%w; its key is gone", config.ErrRetired)
+		return cmp.Or(gone, fmt.Errorf("%w; its key is gone", config.ErrRetired))
 	}
 	t, err := transport.New(transport.Config{
 		Name: f.Name, Key: key, Instance: f.Instance, Network: f.Network.ID, Roster: func() *roster.Roster { return f.Roster }, Log: r.log,
@@ -86,6 +90,10 @@ func (r removed) wait(ctx context.Context) error {
 		return err
 	}
 	defer t.Close()
+	if gone != nil {
+		r.handOnMove(ctx, t)
+		return gone
+	}
 	r.log.Warn(config.ErrRetired.Error() + ". It serves nobody, and waits in case it gets its name back: stop it if it will not")
 	debug.FreeOSMemory()
 	ctx, end := context.WithCancelCause(ctx)
@@ -103,6 +111,36 @@ func (r removed) wait(ctx context.Context) error {
 		return fmt.Errorf("%w; it keeps its key in case that is called off, and erases it if it runs once its successor sits", config.ErrRetired)
 	}
 	return config.ErrRetired
+}
+
+// moved returns the error with which a certifier exits whose key serves elsewhere, and nil for any other node.
+func moved(f *config.Folder) error {
+	if now, _ := f.Roster.Node(f.Name); now.Key.Equal(ed25519.PublicKey(f.PublicKey[:])) && now.Instance > f.Instance {
+		return fmt.Errorf("%w; its key now serves at %s, so destroy this copy once that one runs", config.ErrRetired, now.Address)
+	}
+	return nil
+}
+
+// handOnMove shows the other seats the entry that has moved this certifier, until that counts or the process is to end.
+// After a power cut no other may have the entry, and they would then wait for this one's answer.
+func (r removed) handOnMove(ctx context.Context, t *transport.Transport) {
+	ctx, end := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { r.watchFolder(ctx, end) })
+	defer watching.Wait()
+	defer end(nil)
+	f := new(*r.folder)
+	for range loop.Ticks(ctx, showMoveEvery) {
+		dismissals := askDismissals(ctx, t, f)
+		for _, peer := range roster.Except(f.Roster.Certifiers(), f.Name) {
+			if shown := dismissals[peer.Index]; shown == nil {
+				_, _ = gossip.Call(ctx, t, peer, &f.View.Chain) // it is repeated
+			} else if v, err := f.Follow(&shown.Chain); err == nil && v.Counts() {
+				_ = f.Store(v) // or its next start asks again
+				return
+			}
+		}
+	}
 }
 
 // watchFolder returns once ctx has ended. It ends that if the folder is wanted for a successor, or has a new operator's key.

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -45,6 +46,7 @@ func (m *machine) openGate(env loop.Env) (loop.Handler, error) {
 	m.guard.continuity = nil
 	if m.certifies() {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
+		cfg.Incarnation = func() (roster.Incarnation, bool) { return certifier.StoredIncarnation(env) }
 		cfg.Lock, cfg.QuorumStart = certifier.StoredLock(env), func() bool { return m.guard.approves }
 		cfg.Copied, cfg.Proven = m.guard.copied, func() { m.guard.copied = false }
 	}

@@ -8,7 +8,7 @@
 //  3. The leader proposes the highest of five such locks, or else what five seats back.
 //  4. Five prepare votes let a seat lock the entry, and five locks in one ballot let it commit (voter.go).
 //  5. Five commit votes choose the entry. A seat syncs it, obeys it, and only then signs that it has installed it.
-//  6. Five such signatures make it count, and only then do other nodes obey it (seat.go).
+//  6. Five such signatures make it count, and only then do other nodes obey it (seat.go). A seat that waits after a full stop takes this step too (waiter.go).
 //
 // Any two sets of five share an honest seat, which prepares one entry in a ballot and reports its lock.
 // So one entry is chosen at each height. A wipe does not spoil that: only the intact process that an

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -46,10 +47,14 @@ func (s *Seat) Fetch(name string) {
 }
 
 func (s *Seat) current() Report {
-	return Report{
-		Height: s.view.Height(), Counts: s.view.Counts(), Roster: s.view.Entry().Roster, Installed: s.installed,
-		Backs: s.pool.backs[s.seat], Holds: s.pool.holds[s.seat], Votes: s.mine,
-	}
+	m := reportOf(s.view, s.installed)
+	m.Backs, m.Holds, m.Votes = s.pool.backs[s.seat], s.pool.holds[s.seat], s.mine
+	return m
+}
+
+// reportOf returns what a seat says of the entry that it has installed.
+func reportOf(v *roster.View, installed *proof.Signature) Report {
+	return Report{Height: v.Height(), Counts: v.Counts(), Roster: v.Entry().Roster, Installed: installed}
 }
 
 func (s *Seat) send(peer uint8, m Report) { s.env.Send(roster.CertifierName(int(peer)), &m) }
@@ -129,14 +134,14 @@ func (s *Seat) repeat() {
 }
 
 // announce tells the other nodes at once that the seat's entry counts, as the sequencer needs its generation.
-func (s *Seat) announce() {
-	m := &wire.Counted{Chain: s.view.Bare()}
-	for _, n := range s.view.Roster.Servers() {
+func announce(env loop.Env, v *roster.View) {
+	m := &wire.Counted{Chain: v.Bare()}
+	for _, n := range v.Roster.Servers() {
 		if n.Role != roster.Certifier {
-			s.env.Send(n.Name, m)
+			env.Send(n.Name, m)
 		}
 	}
-	for _, machine := range s.view.Roster.Machines {
-		s.env.Send(machine.Service().Name, m)
+	for _, machine := range v.Roster.Machines {
+		env.Send(machine.Service().Name, m)
 	}
 }

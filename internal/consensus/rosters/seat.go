@@ -224,7 +224,7 @@ func (s *Seat) follow() {
 	}
 	s.tally.election = s.election
 	if was != nil && is.Counts() {
-		s.announce()
+		announce(s.env, is)
 	}
 	if was != nil && was.Height() == is.Height() && is.Height() > 0 {
 		return
@@ -275,10 +275,8 @@ func (s *Seat) step() {
 			s.installChosen(*c.next, commits)
 		}
 	}
-	if _, installs, ok := s.tally.installs.quorum(); ok && !s.view.Counts() {
-		counted := *s.view
-		counted.Installed = installs[:proof.Quorum]
-		s.install(&counted)
+	if counted := s.tally.counted(); counted != nil {
+		s.install(counted)
 	}
 	s.report()
 }

@@ -36,6 +36,17 @@ func (t *tally) take(seat uint8, v Votes, installed *proof.Signature) {
 	}
 }
 
+// counted returns the view with five seats' word that they have installed it, or nil if it has that already or cannot yet.
+func (t *tally) counted() *roster.View {
+	_, installs, ok := t.installs.quorum()
+	if !ok || t.view.Counts() {
+		return nil
+	}
+	counted := *t.view
+	counted.Installed = installs[:proof.Quorum]
+	return &counted
+}
+
 // quorum returns the choice that five of the votes are for, if there is one, and all the votes for it.
 func (votes *bySeat) quorum() (Choice, roster.Votes, bool) {
 	for _, one := range votes[:roster.Seats-proof.Quorum+1] {

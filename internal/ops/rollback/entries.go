@@ -38,6 +38,19 @@ func (g *Gate) installsFirst(from roster.Node, m *Answer) bool {
 	return true
 }
 
+// That entry may not count yet, and the nodes that it adds do not start until it does. So a rosters.Waiter finishes it.
+
+func (g *Gate) waitsOutsideTheChain() bool {
+	return g.waiter != nil && g.poll != nil && !g.strandedBySwitch()
+}
+
+func (g *Gate) incarnation() (_ roster.Incarnation, intact bool) {
+	if !g.whole() {
+		return roster.Incarnation{}, false
+	}
+	return g.cfg.Incarnation()
+}
+
 // Before entry 1, a node takes no roster from a peer. Seats that have all gone back would put their old one into that entry,
 // and every node would follow. That shuts out for good a shard that was split off since. No word of the operator's ends this wait.
 

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/rosters"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -51,6 +52,8 @@ type Config struct {
 	Lock *ballot.Prepared
 	// Start starts the logic. Only a certifier needs the Standing.
 	Start func(certifier.Standing) (Logic, error)
+	// Incarnation reads the one in a certifier's data, if it can.
+	Incarnation func() (_ roster.Incarnation, known bool)
 	// QuorumStart, if set, reports whether a certifier's operator has approved `--cold-start quorum`. Five such
 	// seats on intact data, and the archive, then restart a network unattended while a machine or a site stays dead.
 	//
@@ -87,7 +90,8 @@ type Gate struct {
 
 	word      word
 	watch     *watch
-	archive   *archiveReader // nil unless this is a replica
+	archive   *archiveReader  // nil unless this is a replica
+	waiter    *rosters.Waiter // nil unless this is a certifier
 	witnessed witnessed
 	fork      *Fork // the evidence that has stopped this certifier
 
@@ -137,6 +141,9 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	g.watch = newWatch(env, g.role, stored)
 	if g.role == roster.Aggregator {
 		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, found: g.takeArchived}
+	}
+	if g.role == roster.Certifier {
+		g.waiter = rosters.NewWaiter(env, g.incarnation)
 	}
 	awakeAt := env.Now()
 	g.inherited = g.inherits(cfg.Continuity)
@@ -192,6 +199,9 @@ func (g *Gate) Handle(from roster.Node, m any) {
 	if shown, is := m.(*wire.Certified); is && g.poll != nil && from.Role == roster.Operator { // the archive's newest, if no replica is left
 		known := later(g.watch.newest, g.poll.shown[aStranger]) // it shows each handover's round first
 		g.TakeFromStranger(wire.Latest{Round: shown.Round, Handovers: known.Handovers})
+	}
+	if report, is := m.(*rosters.Report); is && g.waitsOutsideTheChain() {
+		g.waiter.Hear(from, report)
 	}
 	switch m := m.(type) {
 	case *Request:
@@ -382,6 +392,9 @@ func (g *Gate) tick() {
 	} else if g.short() || g.doubt() != "" || g.word.asking() {
 		g.word.look()
 		g.askOperator()
+	}
+	if g.waitsOutsideTheChain() {
+		g.waiter.Tick()
 	}
 	if g.leaders != nil {
 		g.leaders.ask()

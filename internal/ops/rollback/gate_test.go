@@ -152,6 +152,7 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				MayBeNew:    w.mayBeNew,
 				Copied:      s == copied,
 				Lock:        lock,
+				Incarnation: func() (roster.Incarnation, bool) { return roster.Incarnation{}, true },
 				Continuity:  w.continuities[name],
 				QuorumStart: func() bool { return slices.Contains(w.approving, name) },
 				Wakings:     func() uint64 { return w.wakings[name] },
