@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"crypto/ed25519"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +75,57 @@ func TestOnlyASeatThatASwitchHasStrandedVotesInTheChainWhileItWaits(t *testing.T
 		}
 		if g.Held() == "" || g.hears(w.Roster.Replicas(0)[0]) || g.hearsTheChain(new(ballot.Prepare)) {
 			t.Errorf("with %+v, it takes part in the rounds", c)
+		}
+	}
+}
+
+// cutWhileAGatewayIsAdded starts every node after a full stop. One certifier has an entry that adds a gateway, and does not count.
+// The first few certifiers are on copies.
+func cutWhileAGatewayIsAdded(t *testing.T, copies int) (w *world, added string) {
+	w = newWorld(t)
+	w.Network.Committee = w.Roster.Committee() // which signs the entries
+	old := w.View()
+	added = roster.GatewayName(len(w.Roster.Gateways()))
+	w.Roster = w.Roster.Next()
+	gateway := roster.NewNode(roster.Gateway, 0, len(w.Roster.Gateways()))
+	w.Keys[added] = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	gateway.Key, gateway.Address = w.Keys[added].Public().(ed25519.PublicKey), "added.invalid:1"
+	w.Roster.Put(gateway)
+	chosen := *w.View()
+	chosen.Installed = nil
+	w.Chain(old)
+	for _, n := range old.Roster.Servers() {
+		if n.Role == roster.Certifier && n.Index < copies {
+			w.add(copied, w.latest(0), n.Name)
+		} else {
+			w.add(proven, w.latest(0), n.Name)
+		}
+		w.Node(n.Name).View = old
+	}
+	w.Node(roster.CertifierName(6)).View = &chosen
+	w.Run(5 * time.Second)
+	return w, added
+}
+
+func TestSeatsThatWaitMakeTheirEntryCount(t *testing.T) {
+	w, added := cutWhileAGatewayIsAdded(t, 2)
+	w.wantEntry(2, true)
+	seat := roster.CertifierName(6)
+	w.wantWaiting(seat, added) // which, after a rollback, may have run on
+	w.add(unproven, w.latest(0), added)
+	w.wantRunning(seat, 0)
+}
+
+func TestSeatsOnCopiesDoNotMakeAnEntryCount(t *testing.T) {
+	w, _ := cutWhileAGatewayIsAdded(t, 3)
+	w.wantEntry(2, false)
+}
+
+func (w *world) wantEntry(height uint64, counts bool) {
+	w.t.Helper()
+	for seat := range roster.Seats {
+		if v := w.Node(roster.CertifierName(seat)).View; v.Height() != height || v.Counts() != counts {
+			w.t.Fatalf("seat %d is at entry %d, and that counts: %v", seat, v.Height(), v.Counts())
 		}
 	}
 }
