@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,7 +88,8 @@ func runAlone(t *testing.T) {
 	}
 	cmd := exec.CommandContext(t.Context(), self, args...)
 	// Two threads let goroutines race. More would mostly look for work, as nodes wake to do very little.
-	cmd.Env = append(os.Environ(), alone+"=1", "GOMAXPROCS=2")
+	// The race detector crashes on two, so .ci/run gives it one.
+	cmd.Env = append(os.Environ(), alone+"=1", fmt.Sprint("GOMAXPROCS=", min(2, runtime.GOMAXPROCS(0))))
 	out, err := cmd.CombinedOutput()
 	switch said := string(out); {
 	case err != nil:
