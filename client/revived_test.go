@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/bubble"
+	"keelstone.example/keelstone/test/known"
 )
 
 // vouching returns a folder that has seen the birth of the key which signs a world's spends.
@@ -186,4 +187,19 @@ func TestALastRoundBarsOnlyItsOwnSignature(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		})
 	}
+}
+
+// A tool such as rsync puts back the files that have changed, and leaves the one by which a copy is known.
+func TestOpenARecordThatIsRestoredInPlaceVouchesForNothing(t *testing.T) {
+	everyWallet(t, func(t *testing.T, w *world, start func(client.Options) wallet) {
+		record, backup, spend := vouching(t), t.TempDir(), w.SpendIn(0, 127, "voucher")
+		w.must(os.CopyFS(backup, os.DirFS(string(record))))
+		w.want(surely(start(client.Options{Sent: record}).Submit(t.Context(), spend)), client.Accepted, 0)
+		name := "/sent-" + spend.StateID().String()[:1]
+		earlier, _ := os.ReadFile(backup + name) // it may have had no line
+		w.must(os.WriteFile(string(record)+name, earlier, 0o600))
+		w.sayNotLogged()
+		r := start(client.Options{Sent: record, Timeout: time.Second}).spend(spend)
+		known.Check(t, r.Outcome == client.Unknown, "a spend that was sent before is %v", r.Outcome)
+	})
 }

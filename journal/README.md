@@ -87,6 +87,8 @@ If you read only five, read these:
 | A round's burst of proofs | Send them oldest first, at a pace, and tell each phone when to expect its own | Either half alone | [pacing-proofs](pacing-proofs.md) |
 | Noticing a full link | The quickest time from Key to Request, together with repeats | The shards' reply times; repeats alone | [full-link](full-link.md), [a-smaller-rule-for-a-full-link](a-smaller-rule-for-a-full-link.md) |
 
+[the-collapse-traced](the-collapse-traced.md) follows a fall in capacity through real processes, and says which loops drive it.
+
 ## Gateways and clients
 
 | Decision | What won | What lost | Entries |

@@ -36,3 +36,13 @@ func TestOpenTwoPeersCannotMakeAStartingCertifierWaitForADeadShard(t *testing.T)
 	held := r.heldFor(time.Minute, func() {})
 	known.Check(t, held == 0, "it held the rounds for %v", held)
 }
+
+func TestOpenASeatBecomesIntactThoughTwoReplicasClaimedADeadShardsLastTerm(t *testing.T) {
+	r := newRig(t, Config{})
+	const rival = "aggregator-1-1"
+	loop.Broadcast(r.Node(shard1).Env, r.Roster.Certifiers()[:4], &fence.Ask{Claim: r.claimOf(shard1, 1, 0)})
+	loop.Broadcast(r.Node(rival).Env, r.Roster.Certifiers()[4:], &fence.Ask{Claim: r.claimOf(rival, 1, 0)})
+	r.Run(beat)
+	r.wipe(6, nil)
+	known.Check(t, r.RunUntil(2*rejoinTime, r.data[0].Intact), "it says: %s", r.subject().Status().Doing)
+}

@@ -18,7 +18,19 @@ One run of CI beside other work failed four TypeScript tests on real time. Node 
 
 ## Under the race detector
 
-With Go 1.26.8, `-race` crashes inside the detector in many tests of the commands and of the datagram server. The crash that was read came from a timer of no length on the simulated clock. No data race was reported before those crashes, and the voucher library passed.
+With Go 1.26.8, `-race` crashed inside the detector in many tests of the commands and of the datagram server.
+
+The cause is in the runtime. A simulated clock has one record in the detector for all its timers, and a timer that is already due fires on the thread that set it. Two threads then use that record at once. A test with nothing of ours, in which 16 goroutines wait for `time.After(0)`, crashed in 10 runs of 10 on eight threads, and in none of 10 on one.
+
+So CI's stage `races` uses one thread. The detector goes by what orders two accesses, and not by their overlap, so it still finds races, though in fewer schedules. Giving every timer a nanosecond would have changed the product for a test's sake, and not the libraries. The first try still crashed, because tests of whole networks gave their own process two threads.
+
+## Switches under load, beside a busy disk
+
+The tests of a switch under load allow no refusal, and one failed when other stages of CI stalled the disk for seconds. They now have a stage with nothing beside it, and their limits are unchanged. That a stalled disk leaves spends *unknown* is [a bug of the product](../the-collapse-traced.md), and is listed.
+
+## A test that had been mended
+
+TypeScript's "a spend is refused once both its requests are" was still recorded as failing 4 times in 24. f4f7e6ec had since taken it off the wall clock. It passed 24 of 24, eight at a time, on a machine with a load of over 100.
 
 ## A count that varied by chance
 
