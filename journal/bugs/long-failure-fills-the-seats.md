@@ -20,7 +20,7 @@
 
 The slow rise is later steps of the same plan, which a ballot reaches only now and then. It was not run at the peak.
 
-**What still grows.** Each restart of a seat stores its newest certificates again, 9 to 28 KB, and any receipts that are sent to it again. The simulation's first check counted those certificates, and failed after 14 restarts of one seat. It now counts only witnesses, receipts and spends.
+**What still grows.** Each restart of a seat stores its newest certificates again, 9 to 28 KB, and any receipts that are sent to it again. The simulation's first check counted those certificates, and failed after 14 restarts of one seat. It now counts only witnesses, receipts and spends, and allows for a few receipts.
 
 **Other waits that were looked at.**
 
@@ -35,4 +35,4 @@ The slow rise is later steps of the same plan, which a ballot reaches only now a
 
 **Cost.** In a failure of over ten seconds, the rounds above the first uncertified one are built empty, so the backlog can take a round or two longer to clear. A seat reads a step back in place of writing it. A shard may take 1 GiB more of a disk. If a disk is too small even for one copy of the backlog, those spends expire, where the rounds used to stop.
 
-**Tests.** The simulation's theme 151, and `TestTenMinutesOfFailedCertificationFillNoSeat`. `TestAPlannedSliceIsStoredOnceWhoeverBuildsItAndWhateverRestarts` and the others in its file test the seat. Seven planted bugs undo parts of the fix, and each is caught.
+**Tests.** The simulation's theme 151, and `TestTenMinutesOfFailedCertificationFillNoSeat`. `TestAPlannedSliceIsStoredOnceWhoeverBuildsItAndWhateverRestarts` and the others in its file test the seat, and `TestABacklogIsCertifiedThoughTheSeatsAreFullWhenAFailureEnds` the whole way out. Nine planted bugs undo parts of the fix, and each is caught.

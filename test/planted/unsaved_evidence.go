@@ -32,6 +32,10 @@ var unsavedEvidenceBugs = []bug{
 		by("internal/certifier/check", "TestADamagedCopyOfAWitnessHidesNoOther"),
 
 	plant("slices-follow-no-plan-in-a-long-failure", planFile, `return p.cfg.Rounds.Stopped() || p.cfg.Routes.Full()`, `return p.cfg.Routes.Full()`).in(sim.LongFailures),
+	plant("full-seats-are-sent-no-plan", planFile, `return p.cfg.Rounds.Stopped() || p.cfg.Routes.Full()`, `return p.cfg.Rounds.Stopped()`).
+		by("internal/shard", "TestABacklogIsCertifiedThoughTheSeatsAreFullWhenAFailureEnds"),
+	plant("ordinary-slice-waits-for-room", planFile, `if s.plan != nil || !s.p.plans() {`, `if true {`).
+		by("internal/shard", "TestABacklogIsCertifiedThoughTheSeatsAreFullWhenAFailureEnds"),
 	plant("each-leader-names-its-own-plan", planFile, `[]any{span.First,`, `[]any{p.term, span.First,`).in(sim.LongFailures),
 	plant("planned-witness-stored-again", "internal/certifier/check/slices.go", `if !stored {`, `if !stored || b.plan != 0 {`).in(sim.LongFailures),
 	plant("planned-witness-taken-for-stored", stashFolder+"copies.go", `return bytes.Equal(stored.Witness, body.Witness) &&`, `return true || bytes.Equal(stored.Witness, body.Witness) &&`).
@@ -54,6 +58,9 @@ var unsavedEvidenceBugs = []bug{
 	plant("short-deadline-promised", acceptFile, ` && !b.tooShort`, ``).
 		by("internal/shard", "TestALeaderThatHasVerifiedNoneOfTheLastRoundsPromisesNoShortDeadline"),
 	plant("marked-spend-called-accepted", "internal/gateway/dispatch/answers.go", `onlyMarked: a.Kind == wire.Marked`, `onlyMarked: false`).in(sim.ScatteredWitnesses),
+
+	plant("receipts-from-before-a-split-are-not-found", "internal/certifier/check/tracer.go", ` || wire.LoggedIn(entry.Deadline) <= youngest`, ``).
+		by("internal/certifier/check", "TestASeatNamesTheShardThatAcceptedASpendBeforeASplit"),
 
 	plant("proof-not-carried-back-from-uncertified-rounds", "internal/crypto/insert/insert.go",
 		`before = w.above(depth, side, before, sibling)`, `tracer := w.Tracer; w.Tracer = nil; before = w.above(depth, side, before, sibling); w.Tracer = tracer`).

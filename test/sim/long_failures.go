@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"path"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check/stash"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // LongFailures has certification fail for 100 s while the seats still attest. Leaders and seats keep restarting, and on
@@ -24,6 +26,9 @@ func (p *plan) planLongFailure(seed uint64, lasts time.Duration) {
 	p.mode, p.replicas, p.maxRate, p.minStep = rolling, max(p.replicas, 3), 0, 1
 	p.roundLength, p.certifyTimeout, p.sendGap, p.stormTime = time.Second, 0, 50*time.Millisecond, begins+lasts
 	p.story = func(r *run) {
+		if seed%3 == 0 { // its entry may wait in the log, with spends on both sides
+			r.later(begins-r.between(0, 2*time.Second), r.splitShard)
+		}
 		var before int64
 		r.later(begins, func() {
 			before = r.mostEvidence()
@@ -34,15 +39,18 @@ func (p *plan) planLongFailure(seed uint64, lasts time.Duration) {
 				r.lasting(lasts, func() { r.archive.SetDown(false) })
 			}
 		})
-		r.later(begins+settles/3, func() { r.plan.sendGap = 5 * time.Second }) // new spends are only refused by now
+		// Clients are only refused meanwhile, which would take most of the run's time. Their retries come at this pace too.
+		gap := r.plan.sendGap
+		r.later(begins+settles/3, func() { r.plan.sendGap = 2 * time.Second })
+		r.later(p.stormTime-4*time.Second, func() { r.plan.sendGap = gap })
 		for at := begins + settles; at < p.stormTime-10*time.Second; at += 5 * time.Second {
 			r.later(at, r.restartALeaderAndASeat)
 		}
 		r.later(begins+settles, func() {
 			settled := r.mostEvidence()
 			r.later(lasts-settles-time.Second, func() {
-				// A seat that had been in reserve may yet get its first copy.
-				if most := r.mostEvidence(); most-settled > settled-before {
+				// A seat that had been in reserve may yet get its first copy, and one that restarts stores a few receipts again.
+				if most := r.mostEvidence(); most-settled > settled-before+before/10 {
 					r.failf("evidence-grows", "the fullest seat held %d bytes of evidence at the failure, %d after %v, and %d now", before, settled, settles, most)
 				}
 			})
@@ -78,17 +86,17 @@ func (r *run) restartALeaderAndASeat() {
 // It leaves out the certificates, of which each start of a seat stores the newest again.
 func (r *run) mostEvidence() (most int64) {
 	for _, m := range r.certifiers() {
-		files, bytes := m.Disk.Clone(), int64(0)
+		files, size := m.Disk.Clone(), int64(0)
 		for _, name := range files.Files() {
 			if dir := path.Dir(name); dir != stash.Dir && dir != kept.Dir || strings.Contains(name, ".rounds.") {
 				continue
 			}
 			if f, err := files.Open(name); err == nil {
-				size, _ := f.Size()
-				bytes += size
+				data, _ := disk.ReadAll(f)
+				size += int64(len(bytes.TrimRight(data, "\x00"))) // a file of the stash is padded to whole blocks
 			}
 		}
-		most = max(most, bytes)
+		most = max(most, size)
 	}
 	return most
 }
