@@ -47,7 +47,7 @@ func withTokens(cmd *cobra.Command, work func(t *operator.Tokens, args []string)
 		if err := emit(cmd, result, text); err != nil || tokens.Unsent == nil {
 			return err
 		}
-		warn(cmd, "this is saved, but NOT in effect, as %v: run `keelstone token publish --dir %s` once one does", tokens.Unsent, shellWord(*dir))
+		warn(cmd, "this is saved, but NOT in effect everywhere, as %v: mend that, and run `keelstone token publish --dir %s`", tokens.Unsent, shellWord(*dir))
 		return exitCode(exitError)
 	}
 	return cmd

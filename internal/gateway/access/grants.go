@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -75,4 +76,29 @@ func Revoke(file []byte, grants []Grant) (edited []byte, count int, err error) {
 	var out bytes.Buffer
 	err = p.write(&out)
 	return out.Bytes(), count, err
+}
+
+// Withdraws reports whether a tokens file allows anything that the next does not allow on the same terms.
+// A file that cannot be read allows nothing.
+func Withdraws(file, next []byte) bool {
+	if bytes.Equal(file, next) {
+		return false
+	}
+	was, err := parsePolicy(file)
+	if err != nil {
+		return false
+	}
+	is, err := parsePolicy(next)
+	if err != nil || was.Open && !is.Open || was.Anonymous != is.Anonymous {
+		return true
+	}
+	tokens, makers := map[Token]bool{}, map[string]Maker{}
+	for _, t := range is.Tokens {
+		tokens[t] = true
+	}
+	for _, m := range is.Makers {
+		makers[m.Name] = m
+	}
+	return slices.ContainsFunc(was.Tokens, func(t Token) bool { return !tokens[t] }) ||
+		slices.ContainsFunc(was.Makers, func(m Maker) bool { return !reflect.DeepEqual(m, makers[m.Name]) })
 }

@@ -22,11 +22,18 @@ import (
 	"keelstone.example/keelstone/internal/sys/process"
 )
 
-// idle stands for a node's process, which runs until its input is closed.
-type idle struct{ ended chan struct{} }
+// idle stands for a node's process, which runs until its input is closed or it is killed.
+type idle struct {
+	ended chan struct{}
+	end   func()
+}
 
-func (idle) Signal(os.Signal) {}
-func (p idle) CloseInput()    { close(p.ended) }
+func (p idle) Signal(s os.Signal) {
+	if s == os.Kill {
+		p.end()
+	}
+}
+func (p idle) CloseInput() { p.end() }
 func (p idle) Wait() process.Exit {
 	<-p.ended
 	return process.Exit{}
@@ -41,6 +48,7 @@ type bench struct {
 	rosters  *rosters
 	lacking  []string // replicas that have not caught up
 	started  int
+	last     idle // the process that was started last
 }
 
 func (b *bench) must(err error) {
@@ -64,7 +72,9 @@ func newBench(t *testing.T) *bench {
 	start := process.Start
 	process.Start = func(*exec.Cmd) (process.Process, error) {
 		b.started++
-		return idle{make(chan struct{})}, nil
+		ended := make(chan struct{})
+		b.last = idle{ended, sync.OnceFunc(func() { close(ended) })}
+		return b.last, nil
 	}
 	log := slog.New(slog.DiscardHandler)
 	b.rosters = newRosters(f, log, func() {})
@@ -88,7 +98,7 @@ func (b *bench) publish(edit func(next *roster.Roster)) {
 	signed, err := next.Sign(f.Network.ID, b.key)
 	b.must(err)
 	f.Roster, f.SignedRoster, f.View = next, signed, roster.Unchained(next, signed)
-	b.rosters.newest.Store(f)
+	b.rosters.adopt(f)
 }
 
 // place puts a name on the machine, under the first key that it offers.

@@ -60,6 +60,7 @@ func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 			settled = note("cannot make a folder for "+n.Name, s.create(f, n, retired)) && settled
 		}
 	}
+	note("cannot store its tokens", withoutPath(s.supplies.storeTokens()))
 	present, _, _ = s.folders()
 	for _, h := range present {
 		running, err := s.run(f, h)
@@ -76,6 +77,14 @@ func (s *nodes) tend(f *config.Folder) *wire.MachineReport {
 	report.Offers, err = s.offer(f, settled)
 	note("it offers no place", err)
 	return report
+}
+
+// withoutPath returns the system's reason alone. A write's temporary file has a new name at each try, and the log would take each for a new problem.
+func withoutPath(err error) error {
+	if reason, ok := errors.AsType[unix.Errno](err); ok && (reason == unix.ENOSPC || reason == unix.EDQUOT || reason == unix.EROFS || reason == unix.EIO) {
+		return reason
+	}
+	return err
 }
 
 // isListed is false for a machine that has joined again under its old name, until the roster has its new key.
@@ -100,7 +109,12 @@ func (s *nodes) run(f *config.Folder, h held) (running bool, err error) {
 	}
 	err = passOnTrust(f, h)
 	if n.Role == roster.Gateway {
-		err = errors.Join(err, s.supplies.supply(h.dir))
+		unsupplied := withoutPath(s.supplies.supply(h.dir))
+		if unsupplied != nil && s.supplies.guard.endIfBehind(h.dir) {
+			s.processes.Stop(h.dir)
+			return false, errors.Join(fmt.Errorf("it would honour revoked tokens, as the new list cannot be written: %w", unsupplied), checkStopped(h))
+		}
+		err = errors.Join(err, unsupplied)
 	}
 	switch has := func(name string) bool { return config.Exists(filepath.Join(h.dir, name)) }; {
 	case !has(config.KeyFile):
@@ -108,7 +122,10 @@ func (s *nodes) run(f *config.Folder, h held) (running bool, err error) {
 	case n.Role == roster.Gateway && f.Network.CA != "" && !has(config.TLSCertFile):
 		return false, errors.Join(err, errors.New("it has no certificate: the operator's `keelstone gateway renew` sends one"))
 	}
-	return s.processes.Run(h.dir), err
+	if running = s.processes.Run(h.dir); n.Role == roster.Gateway {
+		s.supplies.guard.watch(h.dir, s.processes.Killer(h.dir))
+	}
+	return running, err
 }
 
 // runRetired runs a node that has lost its name while it has a reason to. A certifier erases its key once its successor

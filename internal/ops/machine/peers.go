@@ -167,7 +167,7 @@ func (p *peers) askForTokens(ctx context.Context, fellow roster.Node) {
 	answers, _ := gossip.Consult(ctx, p.transport, fellow, &wire.MachineSupply{Has: p.supplies.tokens.Load().Signatures()}) // it is repeated
 	for _, m := range answers {
 		if stock, ok := m.(*wire.MachineStock); ok {
-			_ = p.supplies.takeTokens(stock.Tokens) // it logs, and this is repeated
+			p.supplies.takeTokens(stock.Tokens)
 		}
 	}
 }

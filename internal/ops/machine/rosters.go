@@ -17,17 +17,24 @@ import (
 
 // rosters holds the machine's folder as of the newest entry that counts.
 type rosters struct {
-	log      *slog.Logger
-	changed  func()
-	newest   atomic.Pointer[config.Folder]
+	log     *slog.Logger
+	changed func()
+	newest  atomic.Pointer[config.Folder]
+	// heard is newest, or a later one that the disk has not taken. It says whose tokens count, since a revocation cannot wait for a disk.
+	heard    atomic.Pointer[config.Folder]
 	changing sync.Mutex
 	complain rate.Sometimes
 }
 
 func newRosters(f *config.Folder, log *slog.Logger, changed func()) *rosters {
 	r := &rosters{log: log, changed: changed, complain: rate.Sometimes{Interval: time.Minute}}
-	r.newest.Store(f)
+	r.adopt(f)
 	return r
+}
+
+func (r *rosters) adopt(f *config.Folder) {
+	r.newest.Store(f)
+	r.heard.Store(f)
 }
 
 func (r *rosters) folder() *config.Folder { return r.newest.Load() }
@@ -41,11 +48,15 @@ func (r *rosters) offer(c *roster.Chain, handovers []proof.Handover) (lacksRoste
 	f := new(*r.folder())
 	v, err := f.Follow(c, handovers)
 	if err == nil {
+		if heard := new(*r.heard.Load()); v.Beyond(&heard.View.Chain) {
+			heard.Use(v)
+			r.heard.Store(heard)
+		}
 		err = f.Store(v)
 	}
 	switch {
 	case err == nil:
-		r.newest.Store(f)
+		r.adopt(f)
 		r.changed()
 	case errors.Is(err, roster.ErrNoRoster):
 		return true
@@ -63,7 +74,7 @@ func (r *rosters) rereadTrust() error {
 	trust, err := f.ReadTrust()
 	if err == nil && (trust.Key != f.Trust.Key || len(trust.FormerKeys) != len(f.Trust.FormerKeys)) {
 		if f, err = f.UnderTrust(trust); err == nil {
-			r.newest.Store(f)
+			r.adopt(f)
 		}
 	}
 	if err != nil {

@@ -152,6 +152,7 @@ func (s *service) run(ctx context.Context) {
 	s.peers.catchUp(ctx)
 	tasks.Go(func() { s.peers.follow(ctx) })
 	tasks.Go(func() { s.peers.shareTokens(ctx) })
+	tasks.Go(func() { s.supplies.guard.run(ctx, s.log) })
 	sweeper := &sweeper{own: s.nodes.own, log: s.log, hasData: s.peers.hasData}
 	tasks.Go(func() { sweeper.run(ctx, s.rosters.folder, &s.nodes.moving) })
 	for ticks := time.Tick(tendEvery); ctx.Err() == nil; {

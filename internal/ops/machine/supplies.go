@@ -30,8 +30,33 @@ type supplies struct {
 	rosters *rosters
 	log     *slog.Logger
 	changed func()
-	tokens  atomic.Pointer[joining.Shelf]
+	// tokens are the newest that it has heard of, even if the disk has not taken them. taking is never held across a write.
+	tokens atomic.Pointer[shelved]
+	taking sync.Mutex
+	guard  guard
+
 	writing sync.Mutex
+	stored  *shelved // guarded by writing
+}
+
+// shelved is a shelf, and the file that it makes for the gateways.
+type shelved struct {
+	joining.Shelf
+	file []byte
+	err  error // why there is no file
+}
+
+// shelve makes a shelf the machine's, in memory.
+func (s *supplies) shelve(shelf joining.Shelf) *shelved {
+	tokens := &shelved{Shelf: shelf}
+	if shelf != nil {
+		if tokens.file, tokens.err = shelf.File(); tokens.err != nil {
+			tokens.file = []byte{} // which allows nothing
+		}
+		s.guard.want(tokens.file)
+	}
+	s.tokens.Store(tokens)
+	return tokens
 }
 
 func newSupplies(own *joining.Folder, rosters *rosters, log *slog.Logger, changed func()) *supplies {
@@ -40,16 +65,17 @@ func newSupplies(own *joining.Folder, rosters *rosters, log *slog.Logger, change
 	if err != nil {
 		log.Warn("cannot read its tokens, and will fetch them again", "error", err)
 	}
-	s.tokens.Store(&tokens)
+	s.stored = s.shelve(tokens)
 	return s
 }
 
 // receive answers the operator, or a machine that runs gateways. Others get nil.
 func (s *supplies) receive(from roster.Node, m *wire.MachineSupply) *wire.MachineStock {
-	f, stock := s.rosters.folder(), new(wire.MachineStock)
+	f, stock := s.rosters.heard.Load(), new(wire.MachineStock)
 	switch {
 	case from.Role == roster.Operator:
-		err := errors.Join(s.takeTokens(m.Tokens), s.takeNetwork(m), s.passOn())
+		s.takeTokens(m.Tokens)
+		err := errors.Join(s.takeNetwork(m), s.passOn())
 		if err != nil {
 			stock.Problem = err.Error()
 		}
@@ -59,7 +85,7 @@ func (s *supplies) receive(from roster.Node, m *wire.MachineSupply) *wire.Machin
 	case !runsGateways(f.Roster, from.On):
 		return nil
 	}
-	shelf := *s.tokens.Load()
+	shelf := s.tokens.Load().Shelf
 	stock.Has = shelf.Newest().Stamp()
 	for _, e := range shelf {
 		if !slices.Contains(m.Has, e.Signature) && (e.Operator == f.OperatorKey || from.Role == roster.Operator) {
@@ -70,21 +96,33 @@ func (s *supplies) receive(from roster.Node, m *wire.MachineSupply) *wire.Machin
 	return stock
 }
 
-// takeTokens keeps an edition if it is true, and is later than the machine's or revokes more.
-func (s *supplies) takeTokens(t *wire.Tokens) error {
+// takeTokens keeps an edition if it is true, and is later than the machine's or revokes more. It does not wait for the disk.
+func (s *supplies) takeTokens(t *wire.Tokens) {
+	s.taking.Lock()
+	defer s.taking.Unlock()
+	if shelf, changed := s.tokens.Load().With(s.rosters.heard.Load(), s.own.Name, t); changed {
+		s.shelve(shelf)
+		s.log.Info("took new tokens", "serial", t.Serial)
+		s.changed()
+	}
+}
+
+// storeTokens puts the newest tokens in the machine's folder, unless they are there.
+func (s *supplies) storeTokens() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	shelf, changed := s.tokens.Load().With(s.rosters.folder(), s.own.Name, t)
-	if !changed {
+	return s.store(s.tokens.Load())
+}
+
+// store needs writing.
+func (s *supplies) store(tokens *shelved) error {
+	if tokens == s.stored {
 		return nil
 	}
-	if err := shelf.Store(s.own.Dir); err != nil {
-		s.log.Error("cannot store new tokens", "error", err)
+	if err := tokens.Store(s.own.Dir); err != nil {
 		return err
 	}
-	s.tokens.Store(&shelf)
-	s.log.Info("took new tokens", "serial", t.Serial)
-	s.changed()
+	s.stored = tokens
 	return nil
 }
 
@@ -126,6 +164,9 @@ func editNetwork(dir string, edit func(*proof.Network)) error {
 
 // passOn brings the gateways' folders up to date, so that a revocation is in them before the operator is answered.
 func (s *supplies) passOn() error {
+	if err := s.storeTokens(); err != nil {
+		return err
+	}
 	dirs, err := config.NodeDirs(s.own.Dir)
 	for _, dir := range dirs {
 		if n, _ := roster.ParseName(filepath.Base(dir)); n.Role == roster.Gateway {
@@ -154,22 +195,25 @@ func (s *supplies) supply(dir string) error {
 	return errors.Join(s.supplyTokens(dir), s.supplyCertificate(dir))
 }
 
+// supplyTokens gives a gateway only tokens that the machine has stored, or a restart would bring the earlier ones back.
 func (s *supplies) supplyTokens(dir string) error {
-	shelf := *s.tokens.Load()
-	if shelf == nil {
-		return nil
-	}
-	path, edition := filepath.Join(dir, config.TokensFile), fmt.Appendln(nil, shelf.Signatures())
+	tokens := s.tokens.Load()
+	path, edition := filepath.Join(dir, config.TokensFile), fmt.Appendln(nil, tokens.Signatures())
 	if given, _ := os.ReadFile(filepath.Join(dir, editionFile)); bytes.Equal(given, edition) && config.Exists(path) {
+		s.guard.note(dir, tokens.file)
 		return nil
 	}
-	file, err := shelf.File()
-	if err == nil {
-		err = config.WriteFile(path, file, 0o600)
+	has, _ := os.ReadFile(path) // one that cannot be read allows nothing
+	if s.guard.note(dir, has); tokens.Shelf == nil {
+		return nil
 	}
-	if err != nil {
+	if err := errors.Join(tokens.err, s.store(tokens)); err != nil {
 		return err
 	}
+	if err := config.WriteFile(path, tokens.file, 0o600); err != nil {
+		return err
+	}
+	s.guard.note(dir, tokens.file)
 	return config.WriteFile(filepath.Join(dir, editionFile), edition, 0o644)
 }
 

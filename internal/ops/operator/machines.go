@@ -222,7 +222,7 @@ func gatewayMachines(r *roster.Roster) []roster.Machine {
 	})
 }
 
-// supplyAll returns what each machine has afterwards, or nil for one that did not take it all.
+// supplyAll returns what each machine has afterwards, or nil for one that did not answer.
 func (c *Caller) supplyAll(ctx context.Context, machines []roster.Machine, supply *wire.MachineSupply) []*wire.MachineStock {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 6*machinePatience)
 	defer cancel()
@@ -230,9 +230,7 @@ func (c *Caller) supplyAll(ctx context.Context, machines []roster.Machine, suppl
 	var calls sync.WaitGroup
 	for i, m := range machines {
 		calls.Go(func() {
-			if stock, err := c.supply(ctx, m, supply); err == nil {
-				stocks[i] = stock
-			}
+			stocks[i], _ = ask[wire.MachineStock](ctx, c, m, supply)
 		})
 	}
 	calls.Wait()

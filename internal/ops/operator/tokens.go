@@ -26,7 +26,7 @@ type Tokens struct {
 	Copies  []string
 	// Remote is set if the copies must still be taken to other machines.
 	Remote bool
-	// Missed names the machines that an edit did not reach, which get it from the others. Unsent says why it reached none.
+	// Missed names the machines that an edit did not reach, which get it from the others. Unsent says why it reached none, or which cannot store it.
 	Missed []string
 	Unsent error
 	// Took says that Master was first brought up to date with what another copy of the folder had sent them.

@@ -222,7 +222,8 @@ func (e *editions) edition(file []byte, revoke []access.Grant, known joining.Cou
 	return t, revoked, err
 }
 
-// send gives the machines the folder's file, and names those that did not take it.
+// send gives the machines the folder's file, and names those that did not take it. It is an error if one
+// says that it cannot store the file, since that one will not get it from the others either.
 func (e *editions) send(ctx context.Context) (missed []string, err error) {
 	t, err := e.sign()
 	if err != nil {
@@ -232,11 +233,15 @@ func (e *editions) send(ctx context.Context) (missed []string, err error) {
 		missed = append(missed, m.Name)
 	}
 	for i, stock := range e.supplyAll(ctx, e.answered, t.Supply()) {
-		if stock != nil && t != nil && stock.Has == t.Stamp() {
-			missed = without(missed, []string{e.answered[i].Name})
+		switch name := e.answered[i].Name; {
+		case stock == nil || t == nil:
+		case stock.Problem != "":
+			err = errors.Join(err, fmt.Errorf("%s cannot store it (%.500s)", name, stock.Problem))
+		case stock.Has == t.Stamp():
+			missed = without(missed, []string{name})
 		}
 	}
-	return missed, nil
+	return missed, err
 }
 
 // tokensToSend returns the newest edition, or nil if there is none, and the machines that answer. It takes its turn with the commands that edit the tokens.

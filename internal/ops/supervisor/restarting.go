@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -60,6 +61,16 @@ func (r *Restarter) RunOnce(dir string) {
 	if r.kept[dir] == nil {
 		r.Run(dir)
 	}
+}
+
+// Killer returns a function that kills the process which it last started in dir, and does not wait. Any goroutine may call that.
+func (r *Restarter) Killer(dir string) func() {
+	k := r.kept[dir]
+	if k == nil || k.process == nil {
+		return nil
+	}
+	process := k.process
+	return func() { process.Signal(syscall.SIGKILL) }
 }
 
 // Stop ends the processes that it has started in some folders, all at once, and waits for them.
