@@ -20,4 +20,4 @@ Neither count is made while the wallet's own clock is before the lapse, as whate
 
 **What remains.** Dates that move and lag are seen only by the count. It misses time in which rounds paused, 5 s, and one round in 256, and looks back 131,072 rounds at most. So a pause that is followed by a slow clock's dates can still hide that much lateness. Nothing in the rounds tells it from a shorter pause.
 
-**Tests.** `TestADateThatLagsCreditsNoLatePayment`, and "a date that lags credits no late payment" in TypeScript. Five of their six cases failed before.
+**Tests.** `TestADateThatLagsCreditsNoLatePayment`, and "a date that lags credits no late payment" in TypeScript. Both failed before.

@@ -25,7 +25,7 @@ async function run<T>(database: string, mode: IDBTransactionMode, signal: AbortS
     transaction.oncomplete = () => (request.error ? reject(request.error) : resolve(request.result));
     transaction.onabort = () => reject(transaction.error);
     // Otherwise it holds its lock until this tab next runs, and a phone may suspend the tab first.
-    transaction.commit();
+    transaction.commit?.(); // which Safari has from version 15
   }).finally(() => connection.close());
 }
 
