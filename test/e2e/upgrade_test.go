@@ -24,6 +24,7 @@ var releases = []storedRelease{
 	{"release-5.tar.bz2", 9500, "90"},
 	{"release-6.tar.bz2", 9400, "95"},
 	{"release-7.tar.bz2", 9300, "92"},
+	{"release-8.tar.bz2", 9200, "104"},
 }
 
 type storedRelease struct {
