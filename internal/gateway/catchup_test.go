@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/test/known"
 )
 
 // The shard takes the spend into a round, and goes on applying older ones until the deadline has passed.
@@ -49,11 +50,16 @@ func TestTheSeatsAreNotAskedForTheProofsOfAShardThatIsCatchingUp(t *testing.T) {
 }
 
 // The shard says that it is catching up, and its disks fill just before it would have applied the spend's round.
-func TestAFewOverdueProofsAreSoonAskedOfTheSeatsIfTheirShardStopsCatchingUp(t *testing.T) {
-	scenario(t, func(_ *testing.T, n *gatewaytest.Network, term *terminal) {
+func stopWhileCatchingUp(t *testing.T, others int) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		const behind = 13
 		passRounds(n, behind)
 		spend := acceptInShardOne(n, term)
+		crowd := openTerminal(t, n, "")
+		for i := range others {
+			crowd.send(spendRequest(uint64(i+1), n.SpendIn(128, 255, i)))
+		}
+		term.after(moment, nil)
 		loseShardOne(n, spend.StateID(), false)
 		n.Do(func() { n.Shards[1].Down, n.Shards[1].Behind = [3]bool{}, [3]uint64{behind, behind, behind} })
 		alsoLose(n, func(_, _ string, m any) bool {
@@ -65,4 +71,13 @@ func TestAFewOverdueProofsAreSoonAskedOfTheSeatsIfTheirShardStopsCatchingUp(t *t
 		passRounds(n, 10)
 		term.after(1500*time.Millisecond, outcomes{1: certified})
 	})
+}
+
+func TestAFewOverdueProofsAreSoonAskedOfTheSeatsIfTheirShardStopsCatchingUp(t *testing.T) {
+	stopWhileCatchingUp(t, 0)
+}
+
+func TestOpenABusyGatewayIsOnTimeThoughAShardStopsWhileItCatchesUp(t *testing.T) {
+	known.Skip(t)
+	stopWhileCatchingUp(t, 300)
 }

@@ -27,6 +27,6 @@ Asking at the deadline itself was rejected: a shard that still applies a round e
 
 **Cost.** Four small requests a second from such a replica.
 
-**What remains.** A busy gateway still waits 2.4 s if a shard that is catching up stops just at a deadline.
+**What remains.** A busy gateway still waits 2.4 s if a shard that is catching up stops just at a deadline. `TestOpenABusyGatewayIsOnTimeThoughAShardStopsWhileItCatchesUp` shows that.
 
 **Tests.** `TestAnOutcomeIsOnTimeThoughALoneReplicaIsCutFromTheSequencer`, `TestAReplicaThatHearsNoSequencerHasEachRoundWithinATick` and `TestAFewOverdueProofsAreSoonAskedOfTheSeatsIfTheirShardStopsCatchingUp`. Each failed before.
