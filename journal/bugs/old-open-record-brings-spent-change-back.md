@@ -28,7 +28,7 @@ No order of work makes a balance right after every short call, as a restore has 
 
 **Not chosen.** Skipping the lookups unless a store shows that the deal has ended would make the usual case free. But a wallet that is restored from an old store would then count spent change, and too much is worse than too little. Writing after the deadline would break the caller's limit, and still repeat the lookups.
 
-**Limit.** What is proved of a deal's legs is kept in memory. A program that restarts before each short call never decides a large deal, and is never `UpToDate`.
+**Limit.** What is proved of a deal's legs is kept in memory. A program that restarts before each short call never decides a large deal, and is never `UpToDate`. To fix that, proofs would need a record of their own, which was not tried. `TestOpenShortSyncsStoreALargeDealThoughTheProgramRestarts` is expected to fail.
 
 **Tests.** `TestShortSyncsStoreALargeDeal`, whose small burst stands in for the other traffic, and `voucher-short-calls.test.ts`. Both cases failed before, in both languages.
 
