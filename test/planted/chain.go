@@ -1,5 +1,7 @@
 package main
 
+import "keelstone.example/keelstone/test/sim"
+
 const (
 	rosterPackage, seatsPackage = "internal/cluster/roster", "internal/consensus/rosters"
 
@@ -56,6 +58,9 @@ func init() {
 			by("internal/ops/rollback", "TestAColdStartTakesALaterEntryFirst"),
 		plant("chain-founded-on-an-old-roster", "internal/ops/rollback/entries.go", `a.Unchained > own`, `false`).
 			by("internal/ops/rollback", "TestSeatsWithNoEntryWaitForAReplicasLaterRoster"),
+		plant("chain-entry-cannot-count-during-the-wait", "internal/ops/rollback/gate.go", `g.waiter.Tick()`, ``).in(sim.CutChanges),
+		plant("chain-copy-signs-while-it-waits", "internal/ops/rollback/entries.go", `if !g.whole() {`, `if false {`).
+			by("internal/ops/rollback", "TestSeatsOnCopiesDoNotMakeAnEntryCount"),
 		plant("chain-snapshot-votes-while-it-waits", "internal/ops/rollback/entries.go", `g.cfg.NotRebooted && `, ``).
 			by("internal/ops/rollback", "TestOnlyASeatThatASwitchHasStrandedVotesInTheChainWhileItWaits"),
 
