@@ -64,6 +64,22 @@ func (f *Folder) ReadChainCopies(result func(name string, err error)) {
 	}
 }
 
+// LastRoster returns the one that a node has last stored in its folder, unverified, or an empty one.
+// RosterFile counts only where no chain can be read, since a crash in Store leaves it behind.
+func LastRoster(dir, name string) *roster.Roster {
+	f := &Folder{Dir: dir, Config: Config{Name: name}}
+	var newest roster.Chain
+	for _, path := range f.chainPaths() {
+		if file := new(chainFile); ReadJSON(path, file) == nil && file.Beyond(&newest) {
+			newest = file.Chain
+		}
+	}
+	if newest.Height() == 0 {
+		newest.Signed, _ = sudo.ReadFile(f.Path(RosterFile))
+	}
+	return roster.Unverified(newest.Signed)
+}
+
 // ErrUncounted means that five seats have yet to install an entry, so that only a certifier may obey it.
 var ErrUncounted = errors.New("the entry does not count yet")
 

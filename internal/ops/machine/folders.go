@@ -43,10 +43,7 @@ func (h held) in(r *roster.Roster) (roster.Node, bool) {
 }
 
 // lastRoster returns the one that the folder's node last obeyed. It is empty if that cannot be read.
-func (h held) lastRoster() *roster.Roster {
-	signed, _ := os.ReadFile(config.PathIn(h.dir, config.RosterFile))
-	return roster.Unverified(signed)
-}
+func (h held) lastRoster() *roster.Roster { return config.LastRoster(h.dir, h.Name) }
 
 // isAhead reports whether the folder has a later roster than the machine, which must then not judge it.
 func (h held) isAhead(r *roster.Roster) bool { return h.lastRoster().Version > r.Version }

@@ -242,6 +242,26 @@ func TestALearnerThatKnowsOfItsPromotionIsKeptWhateverALaterRosterSays(t *testin
 	}
 }
 
+// A crash can come between a node's two writes, so that only its chain has the roster that it obeys.
+func TestAFolderIsJudgedByItsChainAndNotByTheCopyOfItsRoster(t *testing.T) {
+	b := newBench(t)
+	learner := b.place("learner-0-1")
+	b.wantRunning(learner.Name)
+	b.publish(func(next *roster.Roster) { next.DropLearnerOf(0, 1) })
+	restored := b.rosters.folder()
+	b.publish(func(*roster.Roster) {})
+	later := roster.Chain{Newest: roster.Chosen{Entry: roster.Entry{Height: 1}}, Signed: b.rosters.folder().SignedRoster}
+	stored := struct {
+		Version int `json:"version"`
+		roster.Chain
+	}{config.Version, later}
+	b.must(config.WriteJSON(b.nodes.own.Path(learner.Name+"/"+config.ChainFile), stored))
+	b.must(b.nodes.arrange(restored))
+	if !config.Exists(b.nodes.own.Path(learner.Name)) {
+		t.Fatal("a machine on an older roster set the folder aside")
+	}
+}
+
 func TestAnotherNetworksFolderIsNeverDeleted(t *testing.T) {
 	b, elsewhere := newBench(t), t.TempDir()
 	_, err := setup.Init(t.Context(), setup.Options{Dir: elsewhere, BasePort: 7400, Shards: 2, Round: time.Second})
