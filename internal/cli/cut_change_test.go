@@ -38,3 +38,26 @@ func TestACertifierHandsOnItsOwnMoveAfterAFullStop(t *testing.T) {
 		u.eventually("the old instance to exit", func() bool { return !pidfile.Held(u.path("net/certifier-3/pid")) })
 	})
 }
+
+// On a local network it is the command that puts a new node's folder in place, and the power cut has ended that too.
+func TestUpFinishesAChangeThatAFullStopInterrupted(t *testing.T) {
+	for _, command := range []string{"gateway add", "checker add --seat 0", "split --shard 0", "move --node aggregator-0-1 --at-once"} {
+		t.Run(command, func(t *testing.T) {
+			simulateKills(t, func(t *testing.T) {
+				u := newUser(t)
+				up := u.up("--round 1s")
+				u.spend(0, 1, 1, "")
+				u.killAt("adopted", command)
+				up.interrupt()
+
+				u.start("up --dir net").await("ready")
+				u.spend(0, 2, 2, "")
+				version := u.rosterVersion()
+				u.run(0, "%s --dir net", command)
+				if u.rosterVersion() > version+1 || len(u.load("net/operator").Roster.Gateways()) > 2 {
+					t.Fatal("the command's rerun made a second change")
+				}
+			})
+		})
+	}
+}

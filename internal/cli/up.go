@@ -9,14 +9,18 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/supervisor"
+	"keelstone.example/keelstone/internal/ops/upgrade"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -137,8 +141,9 @@ func startNodes(cmd *cobra.Command, dir string, settings config.Settings) (*supe
 	if err != nil {
 		return nil, err
 	}
-	held := newWaits(dir)
+	held, retry := newWaits(dir), rate.Sometimes{Interval: 2 * time.Second}
 	err = nodes.WaitReady(cmd.Context(), func(names []string) {
+		retry.Do(func() { placeStagedFolders(cmd, dir, bar) })
 		for _, line := range held.news(cmd.Context(), names) {
 			bar.clear()
 			say(cmd, "%s", line)
@@ -152,4 +157,30 @@ func startNodes(cmd *cobra.Command, dir string, settings config.Settings) (*supe
 		return nil, errors.Join(err, nodes.Stop())
 	}
 	return nodes, nil
+}
+
+// placeStagedFolders does what a command had left to do when a full stop ended it. The network waits
+// for every node that its roster lists, and a new one has no folder until then.
+func placeStagedFolders(cmd *cobra.Command, dir string, bar *progress) {
+	if !operator.AwaitsStagedFolder(dir) {
+		return
+	}
+	o, err := operator.Open(dir)
+	if errors.Is(err, pidfile.ErrHeld) {
+		return // by a command that does the same
+	}
+	if err == nil {
+		o.Say = func(line string) {
+			bar.clear()
+			say(cmd, "%s", line)
+		}
+		if err = upgrade.CheckCommand(o.Roster.Release, false); err == nil {
+			_, err = o.Settle(cmd.Context())
+		}
+		err = errors.Join(err, o.Close())
+	}
+	if err != nil && !operator.Passing(err) && cmd.Context().Err() == nil {
+		bar.clear()
+		warn(cmd, "an interrupted change has yet to put a new node's folder in place: %v", err)
+	}
 }

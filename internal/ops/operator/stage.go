@@ -30,6 +30,20 @@ func (h *Home) stagedFolders() (dirs []string) {
 	return dirs
 }
 
+// AwaitsStagedFolder reports whether a node under root obeys an entry that counts, and lists a node whose folder is still staged.
+// The command that asked for that entry has then been interrupted, or is about to put the folder in place.
+func AwaitsStagedFolder(root string) bool {
+	staged := filepath.Join(root, roster.OperatorName, stagedDir)
+	if !config.Exists(staged) {
+		return false
+	}
+	isStaged := func(n roster.Node) bool { return config.Exists(filepath.Join(staged, uniqueName(n))) }
+	return slices.ContainsFunc(nodeFolders(root), func(dir string) bool {
+		f, err := config.Load(dir)
+		return err == nil && f.View.Counts() && slices.ContainsFunc(f.Roster.Servers(), isStaged)
+	})
+}
+
 // stage writes the folders of a draft's new nodes. One on a machine that has joined needs none.
 func (h *Home) stage(d *Draft) (err error) {
 	nodes := slices.DeleteFunc(slices.Clone(d.Joining), func(n roster.Node) bool { return n.On != "" })
