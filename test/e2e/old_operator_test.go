@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/test/testnet"
 )
 
 // copyOperator copies the operator's folder, and returns what puts that in its place.
@@ -17,6 +19,20 @@ func (f *fleet) copyOperator() (putBack func()) {
 		f.must(os.RemoveAll(home))
 		f.must(os.Rename(f.Path("copy"), home))
 	}
+}
+
+// rotate replaces the operator's keys, while the machines' operators copy each operator.json into their machines' folders.
+func (f *fleet) rotate(flags ...string) testnet.Output {
+	rotation := f.Go(append([]string{"operator", "rotate", "--dir", f.Folder()}, flags...)...)
+	f.Await("the rotation", func() bool {
+		if trust, err := os.ReadFile(filepath.Join(f.Folder(), "operator", config.TrustFile)); err == nil {
+			for machine := range 4 {
+				f.must(config.WriteFile(filepath.Join(f.home(machine), config.TrustFile), trust, 0o644))
+			}
+		}
+		return rotation.Done()
+	})
+	return rotation.Wait()
 }
 
 // awaitTokens waits until both gateways take one token, and requires that they then refuse another.
@@ -80,16 +96,7 @@ func TestAnOldCopyThatRotatesBringsBackNoRevokedTokenUnlessItIsAsked(t *testing.
 		second, putBack := f.operate(exitDone, "token", "add", "second").text("token"), f.copyOperator()
 		f.operate(exitDone, "token", "revoke", "first")
 		putBack()
-		rotation := f.Go("operator", "rotate", "--dir", f.Folder())
-		f.Await("the rotation", func() bool {
-			if trust, err := os.ReadFile(filepath.Join(home, config.TrustFile)); err == nil {
-				for machine := range 4 {
-					f.must(config.WriteFile(filepath.Join(f.home(machine), config.TrustFile), trust, 0o644))
-				}
-			}
-			return rotation.Done()
-		})
-		if out := rotation.Wait(); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, "stay revoked") {
+		if out := f.rotate(); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, "stay revoked") {
 			t.Fatalf("%+v", out)
 		}
 		for _, gateway := range []string{"gateway-0", "gateway-1"} {
@@ -125,5 +132,43 @@ func TestAnOldCopyThatDropsAMakerBringsBackNoRevokedDevice(t *testing.T) {
 
 		f.operate(exitDone, "maker", "revoke", "acme", "stolen", "--undo")
 		f.Await("the device to be admitted again", func() bool { return f.honours(0, mint("stolen")) })
+	})
+}
+
+func TestAnOldCopyThatRotatesBringsBackNoRemovedMachine(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.deploy()
+		line := f.join(4, filepath.Join(f.Folder(), "invitation.json"), "--site", "site0")
+		f.run(4)
+		f.operate(exitDone, "machine", "add", line)
+		putBack := f.copyOperator()
+		f.operate(exitDone, "machine", "remove", hostOf(4))
+		putBack()
+		if out := f.rotate(); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, hostOf(4)+", and it stays removed") {
+			t.Errorf("%+v", out)
+		}
+		if machines := f.operate(exitDone, "machine", "list").list("machines"); len(machines) != 4 {
+			t.Fatalf("%v", machines)
+		}
+		f.operate(exitDone, "machine", "add", line)
+	})
+}
+
+// No edition has counted a token that was revoked before the first.
+func TestACopyFromBeforeTheMachinesHadTokensBringsBackNoRevokedToken(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		made, master := f.create(), filepath.Join(f.Folder(), "operator", config.TokensFile)
+		early, err := access.AddToken(master, access.Token{Name: "early"})
+		f.must(err)
+		putBack := f.copyOperator()
+		f.must(access.RevokeToken(master, "early"))
+		f.launch(made)
+		putBack()
+		if out := f.Run("token", "publish", "--dir", f.Folder()); out.Code != exitDone || !strings.Contains(out.Stderr, "stay revoked") {
+			t.Errorf("%+v", out)
+		}
+		f.awaitTokens(t, f.operate(exitDone, "token", "add", "second").text("token"), early)
 	})
 }

@@ -71,6 +71,18 @@ func (s Shelf) Counts() Counts {
 	return counts
 }
 
+// NeverListed returns the tokens and makers' keys in a file that none of the editions lists, if there are editions.
+// A file from before the first edition may have some that were revoked before it too, and which so have no count.
+func (s Shelf) NeverListed(file []byte) (grants []access.Grant) {
+	listed, _ := access.ListedGrants(file) // a file that cannot be read lists none
+	for g := range listed {
+		if len(s) > 0 && !g.IsDevice() && !slices.ContainsFunc(s, func(e *Edition) bool { return e.listed[g] }) {
+			grants = append(grants, g)
+		}
+	}
+	return grants
+}
+
 // File returns the newest edition's file, less what the others have revoked. The shelf must not be empty.
 func (s Shelf) File() ([]byte, error) {
 	if len(s) == 1 {

@@ -156,6 +156,9 @@ func (e *editions) sign() (*joining.Edition, error) {
 		return nil, err
 	}
 	known, unknown := e.revocations()
+	if e.own == nil {
+		unknown = append(unknown, e.others.NeverListed(file)...)
+	}
 	t, revoked, err := e.edition(file, unknown, known)
 	if errors.Is(err, joining.ErrTooLarge) { // no number of past revocations, or of a thief's, may hold up the next
 		t, revoked, err = e.edition(file, slices.DeleteFunc(unknown, access.Grant.IsDevice), nil)

@@ -28,11 +28,11 @@ const KeepArchive = "archive"
 
 // Options say how to treat what another copy of the operator's folder did.
 type Options struct {
-	// Keep names the nodes whose changes were the operator's own.
+	// Keep names the nodes and machines whose changes were the operator's own.
 	Keep []string
 	// UndoArchive says that a change of the archive's place was not.
 	UndoArchive bool
-	// BringBack names the nodes that someone else retired. Only those that run on other machines need it.
+	// BringBack names the nodes and machines that someone else retired. A node whose folder is here does not need it.
 	BringBack []string
 	// Force shuts out a stranger's replicas that stay silent or unwilling, even if they may hold
 	// a shard's only copy, does without nodes that will not take the new key, and asks about no retired one.
@@ -274,8 +274,12 @@ func takeOver(ctx context.Context, o *operator.Operator, how Options) error {
 	if err := checkDecided(o, how, found.displaced()...); err != nil {
 		return err
 	}
-	lines := found.undone()
-	lines = append(lines, found.leaveOut(func(n roster.Node) bool { return mayReturn(o, how, n) })...)
+	lines, returns := found.undone(), func(n roster.Node) bool { return mayReturn(o, how, n) }
+	machines, err := found.leaveMachinesOut(how, returns)
+	if err != nil {
+		return err
+	}
+	lines = slices.Concat(lines, machines, found.leaveOut(returns))
 	next := found.reclaim(o.Trust)
 	before, err := o.Own()
 	if err != nil {
