@@ -25,14 +25,18 @@ func (f *fleet) copyOperator() (putBack func()) {
 func (f *fleet) rotate(flags ...string) testnet.Output {
 	rotation := f.Go(append([]string{"operator", "rotate", "--dir", f.Folder()}, flags...)...)
 	f.Await("the rotation", func() bool {
-		if trust, err := os.ReadFile(filepath.Join(f.Folder(), "operator", config.TrustFile)); err == nil {
-			for machine := range 4 {
-				f.must(config.WriteFile(filepath.Join(f.home(machine), config.TrustFile), trust, 0o644))
-			}
-		}
+		f.copyTrust()
 		return rotation.Done()
 	})
 	return rotation.Wait()
+}
+
+func (f *fleet) copyTrust() {
+	if trust, err := os.ReadFile(filepath.Join(f.Folder(), "operator", config.TrustFile)); err == nil {
+		for machine := range 4 {
+			f.must(config.WriteFile(filepath.Join(f.home(machine), config.TrustFile), trust, 0o644))
+		}
+	}
 }
 
 // awaitTokens waits until both gateways take one token, and requires that they then refuse another.
@@ -170,5 +174,40 @@ func TestACopyFromBeforeTheMachinesHadTokensBringsBackNoRevokedToken(t *testing.
 			t.Errorf("%+v", out)
 		}
 		f.awaitTokens(t, f.operate(exitDone, "token", "add", "second").text("token"), early)
+	})
+}
+
+func TestARotationFromBeforeTheLastReachesJoinedCertifiers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.deploy()
+		putBack := f.copyOperator()
+		if out := f.rotate(); out.Code != exitDone {
+			t.Fatalf("%+v", out)
+		}
+		putBack()
+		if out := f.rotate(); out.Code != exitDone {
+			t.Fatalf("%+v", out)
+		}
+		f.operate(exitDone, "roster", "set", "--repair-after", "20m")
+	})
+}
+
+// The first stops to ask when the certifiers have taken its key, and before that has signed a roster.
+func TestAnUnfinishedRotationGivesWayToOneToAnotherKey(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.deploy()
+		putBack := f.copyOperator()
+		f.operate(exitDone, "gateway", "remove", "--node", "gateway-3")
+		putBack()
+		if out := f.rotate(); out.Code == exitDone || !strings.Contains(out.Stderr, "--keep") {
+			t.Fatalf("%+v", out)
+		}
+		key := f.ask(exitDone, "keygen", "--out", f.Path("other.key")).text("public_key")
+		if out := f.rotate("--key", f.Path("other.key"), "--keep", "gateway-3"); out.Code != exitDone || !strings.Contains(out.Stdout+out.Stderr, key) {
+			t.Fatalf("%+v", out)
+		}
+		f.operate(exitDone, "roster", "set", "--repair-after", "20m")
 	})
 }

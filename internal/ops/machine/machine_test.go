@@ -3,10 +3,12 @@ package machine
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/ops/supervisor"
 	"keelstone.example/keelstone/internal/sys/process"
+	"keelstone.example/keelstone/proof"
 )
 
 // idle stands for a node's process, which runs until its input is closed or it is killed.
@@ -382,5 +385,33 @@ func TestACertifierThatIsRestoredEarlyWaitsForItsMoveAndKeepsItsKey(t *testing.T
 	b.must(err)
 	if _, err := f.Key(); err != nil || f.Instance != 5 {
 		t.Errorf("instance %d: %v", f.Instance, err)
+	}
+}
+
+func TestANodeGetsTheMachinesOperatorFileUnlessItsOwnIsLater(t *testing.T) {
+	first, second, third := proof.PublicKey{1}, proof.PublicKey{2}, proof.PublicKey{3}
+	origin := config.Trust{Key: first}
+	for name, c := range map[string]struct {
+		machines, nodes            config.Trust
+		nodesIsNewer, counts, gets bool
+	}{
+		"the next key":                  {machines: origin.Next(second).Next(third), nodes: origin.Next(second), nodesIsNewer: true, gets: true},
+		"the key before":                {machines: origin.Next(second), nodes: origin.Next(second).Next(third)},
+		"from an old backup":            {machines: origin.Next(third), nodes: origin.Next(second), gets: true},
+		"with the key that that missed": {machines: origin.Next(second).Next(third), nodes: origin.Next(third), gets: true},
+		"the node was given one since":  {machines: origin.Next(third), nodes: origin.Next(second), nodesIsNewer: true},
+		"the machine's counts already":  {machines: origin.Next(third), nodes: origin.Next(second), counts: true},
+	} {
+		f, h := &config.Folder{Dir: t.TempDir(), Trust: c.machines, Superseded: !c.counts}, held{dir: t.TempDir()}
+		path, older := filepath.Join(h.dir, config.TrustFile), f.Path(config.TrustFile)
+		err := errors.Join(config.WriteJSON(older, c.machines), config.WriteJSON(path, c.nodes))
+		if !c.nodesIsNewer {
+			older = path
+		}
+		var has config.Trust
+		err = errors.Join(err, os.Chtimes(older, time.Time{}, time.Now().Add(-time.Hour)), passOnTrust(f, h), config.ReadJSON(path, &has))
+		if got := reflect.DeepEqual(has, c.machines); err != nil || got != c.gets {
+			t.Errorf("%s: it was copied: %v (%v)", name, got, err)
+		}
 	}
 }

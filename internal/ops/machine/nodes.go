@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -153,10 +154,27 @@ func passOnTrust(f *config.Folder, h held) error {
 	}
 	path := filepath.Join(h.dir, config.TrustFile)
 	var has config.Trust
-	if config.ReadJSON(path, &has) == nil && !slices.Contains(f.Trust.FormerKeys, has.Key) {
+	if config.ReadJSON(path, &has) == nil && !supersedes(f, has, path) {
 		return nil
 	}
 	return config.WriteJSON(path, f.Trust)
+}
+
+// supersedes reports whether the machine's operator.json is later than a node's, which has been read from path.
+func supersedes(f *config.Folder, has config.Trust, path string) bool {
+	switch {
+	case has.Key == f.Trust.Key: // the operator has learned of a rotation that its folder had missed
+		return len(f.Trust.FormerKeys) > len(has.FormerKeys)
+	case slices.Contains(f.Trust.FormerKeys, has.Key):
+		return true
+	case slices.Contains(has.FormerKeys, f.Trust.Key) || !f.Superseded:
+		return false
+	}
+	// Neither file knows the other's key, as one is from a folder that missed a rotation. The machine's
+	// own operator put both in place, so the one that was put there last stands.
+	machines, err := os.Stat(f.Path(config.TrustFile))
+	nodes, errNodes := os.Stat(path)
+	return err == nil && errNodes == nil && machines.ModTime().After(nodes.ModTime())
 }
 
 // offer returns the machine's offers for the next roster. settled says that each key which a roster took is in its folder.

@@ -3,8 +3,10 @@
 package rotation
 
 import (
+	"cmp"
 	"context"
 	"crypto"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -54,12 +56,7 @@ type Options struct {
 // Each step can be repeated.
 func Rotate(ctx context.Context, o *operator.Operator, how Options) (missing []string, err error) {
 	o.Rotating = true
-	if config.Exists(o.Path(operator.RotationDir)) {
-		if how.Key != nil && config.PublicKey(how.Key) != stagedKey(o) {
-			return nil, errors.New("an earlier rotation, to another key, was interrupted: finish it without --key, and then rotate again")
-		}
-		o.Say("an earlier rotation was interrupted, so this run finishes it, and makes no new keys: if those may be stolen too, rotate again afterwards")
-	} else if err := stageKeys(o, how.Key); err != nil {
+	if err := chooseKeys(o, how.Key); err != nil {
 		return nil, err
 	}
 	operator.CrashPoint("keys-committed")
@@ -119,6 +116,26 @@ func awaitNewKey(ctx context.Context, o *operator.Operator, force bool) (missing
 	return missing, err
 }
 
+// chooseKeys stages the keys that this run moves to, unless an earlier run has. key may be nil.
+func chooseKeys(o *operator.Operator, key crypto.Signer) error {
+	switch {
+	case !config.Exists(o.Path(operator.RotationDir)):
+		return stageKeys(o, key)
+	case key == nil || config.PublicKey(key) == stagedKey(o):
+		o.Say("an earlier rotation was interrupted, so this run finishes it, and makes no new keys: if those may be stolen too, rotate again afterwards")
+		return nil
+	}
+	// The earlier key may be unable to finish. The certifiers may have taken it, so it must become one of the former keys.
+	if err := switchKeys(o); err != nil {
+		return err
+	}
+	if err := stageKeys(o, key); err != nil {
+		return err
+	}
+	o.Say("an earlier rotation, to another key, was interrupted, and this one takes its place")
+	return nil
+}
+
 // stagedKey returns the new key of a rotation that is under way.
 func stagedKey(o *operator.Operator) proof.PublicKey {
 	if key, err := config.ReadSigner(o.Path(filepath.Join(operator.RotationDir, config.KeyFile))); err == nil {
@@ -127,14 +144,32 @@ func stagedKey(o *operator.Operator) proof.PublicKey {
 	return config.PublicKey(o.Signer)
 }
 
-// checkNewKey refuses a key that cannot sign, or that the network has used before.
+const (
+	// trialDomain begins a message that is signed only to see that it can be, and which means nothing.
+	trialDomain = "keelstone/trial1"
+	// rosterHeadroom is for the former keys that a rotation adds to the roster, and for a few changes after it.
+	rosterHeadroom = 1 << 10
+)
+
+// checkNewKey refuses a key that cannot sign a roster, or that the network has used before.
 func checkNewKey(o *operator.Operator, key crypto.Signer) error {
 	public, trust := config.PublicKey(key), newestTrust(o)
 	if _, listed := o.Roster.ByKey(public[:]); listed || public == trust.Key || slices.Contains(trust.FormerKeys, public) {
 		return fmt.Errorf("the key %s has served in this network already: make a new one", public)
 	}
-	_, err := signing.Secret(key)
-	return err
+	if _, err := signing.Secret(key); err != nil {
+		return err
+	}
+	// A key signs a whole roster, and an agent or a module may refuse one that is long. Once the certifiers have the key, that would be too late to learn.
+	body, err := json.Marshal(o.Roster)
+	if err != nil {
+		return err
+	}
+	trial := append([]byte(trialDomain), make([]byte, len(body)+rosterHeadroom)...)
+	if signature, err := signing.By(key, trial); err != nil || !public.Verify(trial, signature) {
+		return fmt.Errorf("the new key cannot sign %d bytes, which this network's roster needs, so it is not taken: %w", len(trial), cmp.Or(err, errors.New("its signature is false")))
+	}
+	return nil
 }
 
 // stageKeys makes the new keys, but for one that is given, and commits to them with one rename.

@@ -1,6 +1,11 @@
 package rotation
 
 import (
+	"crypto"
+	"encoding/json"
+	"errors"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +35,29 @@ func TestAFolderFromBeforeARotationRenewsNoCertificate(t *testing.T) {
 	if _, _, err := o.RenewGateway(roster.GatewayName(0), nil); err == nil {
 		t.Fatal("the replaced authority has signed")
 	}
+}
+
+// shortSigner is a module that refuses long messages.
+type shortSigner struct {
+	crypto.Signer
+	most int
+}
+
+func (s shortSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if len(message) > s.most {
+		return nil, errors.New("too long")
+	}
+	return s.Signer.Sign(random, message, options)
+}
+
+func TestAKeyThatCannotSignTheRosterChangesNothing(t *testing.T) {
+	o := newNetworkFolder(t, setup.Options{Gateways: 1})
+	body, err := json.Marshal(o.Roster)
+	check(t, err)
+	if err := chooseKeys(o, shortSigner{config.NewKey(), len(body)}); err == nil || !strings.Contains(err.Error(), "cannot sign") || config.Exists(o.Path(operator.RotationDir)) {
+		t.Fatalf("the rotation began: %v", err)
+	}
+	check(t, checkNewKey(o, shortSigner{config.NewKey(), 2 * len(body)}))
 }
 
 // findingsOf returns those of a network at its genesis.
