@@ -13,7 +13,7 @@ import (
 // fast one. So when a vote is needed from a certifier whose clock is slow, the
 // date gives way. Rounds go on, and look older than they are, which fools nobody.
 const (
-	// usableLead is how far past a certifier's clock a header is dated to get its
+	// usableLead is how far past a certifier's clock a header may be dated to get its
 	// vote. The rest of the lead is a margin for error.
 	usableLead = ballot.MaxClockLead - time.Second
 	// holdBack is how long headers suit every clock, after a date cost an attempt.
@@ -45,15 +45,15 @@ func (s *Sequencer) medianTime() int64 {
 	return clocks[len(clocks)/2]
 }
 
-// date returns the next header's time: the median, or the latest time that five
-// certifiers will vote for if that is earlier. It is never before the parent's.
+// date returns the next header's time: the latest that five certifiers' clocks have reached, and never before the
+// parent's. So unless five are fast, a round is certified after its date, which is what a mirror's "unspent" rests on.
 func (s *Sequencer) date() int64 {
 	clocks := s.clocks()
-	slowestNeeded := clocks[len(clocks)-proof.Quorum]
+	date := clocks[len(clocks)-proof.Quorum]
 	if s.env.Elapsed() < s.heldBackUntil {
-		slowestNeeded = clocks[0]
+		date = min(date, clocks[0]+usableLead.Milliseconds())
 	}
-	return max(min(s.medianTime(), slowestNeeded+usableLead.Milliseconds()), s.top().Header.Time)
+	return max(date, s.top().Header.Time)
 }
 
 // blameDate holds the dates back if a failed header's date kept it from being

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/known"
 )
 
 // lead is how far ahead of the true time the newest round is dated.
@@ -80,17 +81,36 @@ func TestLiarsCannotHoldDatesBackWhileFiveClocksAreRight(t *testing.T) {
 	n.wantTrueDates(3 * time.Second)
 }
 
+// A mirror takes a round to have been certified after its date, so even a small lead makes its "unspent" out of date.
 func TestFourFastClocksDateNoRoundInTheFuture(t *testing.T) {
-	n := newNet(t, 73, 1, Config{})
-	for seat := range 4 {
-		n.certifier(seat).ClockOffset = time.Hour
-	}
-	for range 20 {
-		n.wantRounds(1, 6*time.Second)
-		if n.lead() > ballot.MaxClockLead {
-			t.Fatalf("round %d is dated %v ahead", n.round(), n.lead())
+	for _, fast := range []time.Duration{500 * ms, 4 * time.Second, time.Hour} {
+		for down := range 3 {
+			n := newNet(t, 73, 1, Config{})
+			for seat := range 4 {
+				n.certifier(seat).ClockOffset = fast
+			}
+			for seat := range down {
+				n.certifier(5 + seat).Crash()
+			}
+			for range 20 {
+				n.wantRounds(1, 6*time.Second)
+				if n.lead() > 0 {
+					t.Fatalf("with clocks %v fast and %d seats down, round %d is dated %v ahead", fast, down, n.round(), n.lead())
+				}
+			}
 		}
 	}
+}
+
+func TestOpenDatesComeBackOnceFiveFastClocksAreMended(t *testing.T) {
+	n := newNet(t, 75, 1, Config{})
+	for _, offset := range []time.Duration{400 * 24 * time.Hour, 0} {
+		for seat := range proof.Quorum {
+			n.certifier(seat).ClockOffset = offset
+		}
+		n.wantRounds(10, 20*time.Second)
+	}
+	known.Check(t, n.lead() <= 0, "every clock is right, and round %d is dated %v ahead", n.round(), n.lead())
 }
 
 // A header is never dated before its parent, so it is that date which the voters hold a term to.

@@ -187,7 +187,7 @@ func TestGarbageFromTwoCertifiersChangesNothing(t *testing.T) {
 	}
 }
 
-func TestHeadersAreDatedByTheMedianClockAndNeverGoBack(t *testing.T) {
+func TestHeadersAreDatedByTheCertifiersClocksAndNeverGoBack(t *testing.T) {
 	n := newNet(t, 12, 1, Config{})
 	n.leader.ClockOffset = -time.Hour
 	n.certifier(0).ClockOffset, n.certifier(1).ClockOffset = time.Hour, 24*time.Hour

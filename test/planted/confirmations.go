@@ -19,4 +19,6 @@ var confirmationBugs = []bug{
 	plant("gateway-goes-by-a-replicas-log-for-pending", marksFile, `if proved.Pending {`, `if true {`).in(sim.HiddenRounds),
 	plant("gateway-goes-by-two-seats-for-pending", "internal/gateway/fresh/marks.go", `high[proof.Quorum-1]`, `high[1]`).in(sim.HiddenRounds),
 	plant("replica-claims-more-log-than-it-has-read", "internal/shard/prove/lookup.go", `LogEnd: end}`, `LogEnd: end + 1000}`).in(sim.HiddenRounds),
+	plant("four-fast-clocks-date-a-round", "internal/sequencer/clock.go", `clocks[len(clocks)-proof.Quorum]`, `clocks[len(clocks)-proof.Quorum+1]`).
+		by("internal/sequencer", "TestFourFastClocksDateNoRoundInTheFuture"),
 }

@@ -16,7 +16,8 @@ func (v *view) dated(network *proof.Network) bool {
 }
 
 // mayLackRoundsBefore reports whether a round that the mirror has yet to read may have been certified before a time.
-// None was if its newest closed later. A round may be dated ahead, so it must have been stored later too.
+// None was if its newest is dated later, as the sequencer gives no date that five certifiers' clocks have yet to reach.
+// It must have been stored later too, which limits the harm if five are fast.
 func (v *view) mayLackRoundsBefore(network *proof.Network, asked time.Time) bool {
 	return !v.dated(network) || v.since.Before(asked) || time.UnixMilli(v.Header.Time).Before(asked)
 }
