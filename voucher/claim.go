@@ -24,9 +24,11 @@ func (w *Wallet) Claim(ctx context.Context, link *Link) error {
 		return err
 	}
 	q := w.inquire()
-	lapsed := h.checkLapse()
+	lapsed := w.now().checkLapse(h.Terms)
 	if lapsed == nil {
-		if err := w.tryClaim(ctx, h, owner); !errors.Is(err, ErrAborted) {
+		if err := w.tryClaim(ctx, h, owner); errors.Is(err, ErrLapsed) {
+			lapsed = err
+		} else if !errors.Is(err, ErrAborted) {
 			return err
 		}
 	}
@@ -50,6 +52,9 @@ func (w *Wallet) tryClaim(ctx context.Context, h *history, owner keys) error {
 	latest, err := w.latest(ctx)
 	if err != nil {
 		return unsettled(err)
+	}
+	if err := w.now().checkLapse(h.Terms); err != nil {
+		return err
 	}
 	p, err := w.claimOf(h, owner, latest.Round+claimRounds)
 	if err == nil {

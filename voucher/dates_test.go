@@ -66,3 +66,43 @@ func TestADateThatLagsCreditsNoLatePayment(t *testing.T) {
 		}
 	}, "--shards", "1", "--replicas", "1")
 }
+
+// The nodes share the wallets' clock, so the wallets are given a slow one. They cannot tell that from dates that are ahead.
+func TestNoMoneyMovesThatTheRoundsDatesCallLapsed(t *testing.T) {
+	inTown(t, func(n *town) {
+		began := time.Now()
+		terms := Terms{n.euro.Issuer, "Happy hour", began.Unix() + 30}
+		alice, bob, till := n.wallet(terms.Of(5)), n.wallet(terms.Of(5)), n.wallet()
+		var link *Link
+		for _, text := range n.issuer.Links(must(n.issuer.IssueLinks(n.ctx, "gifts", terms.Of(1), 1))) {
+			link = must(ParseLink(text))
+		}
+		early := must(till.InvoiceTo(n.ctx, terms.Of(3), "shop"))
+		payment := n.sign(bob, early)
+		time.Sleep(time.Until(time.Unix(terms.Lapses+2, 0)))
+		// slow returns a wallet that has seen no round yet.
+		slow := func(w *Wallet) *Wallet {
+			w = n.restart(w)
+			w.clock = func() time.Time { return began }
+			return w
+		}
+		releasedTill := must(till.InvoiceTo(n.ctx, n.euro.Of(3), "shop"))
+		releasedTill.invoice.price = terms.Of(3)
+		early.wallet = slow(till)
+		for call, err := range map[string]error{
+			"InvoiceTo": second(slow(till).InvoiceTo(n.ctx, terms.Of(3), "shop")),
+			"Offer":     second(slow(alice).Offer(n.ctx, terms.Of(3), n.euro.Of(1))),
+			"Sign":      n.trySign(slow(alice), releasedTill),
+			"Collect":   early.Collect(n.ctx, payment),
+			"Redeem":    second(slow(alice).Redeem(n.ctx, terms, "shop")),
+			"Claim":     slow(alice).Claim(n.ctx, link),
+		} {
+			if !errors.Is(err, ErrLapsed) {
+				n.Errorf("%s gives %v", call, err)
+			}
+		}
+		n.outlastInvoices()
+		n.settled(alice, terms.Of(5))
+		n.settled(bob, terms.Of(5))
+	}, "--shards", "1", "--replicas", "1")
+}

@@ -32,6 +32,15 @@ type factCache struct {
 	mu    sync.Mutex
 	known facts
 	round uint64 // the newest that the network is known to have reached
+	date  int64  // the latest that a round is known to have, in Unix milliseconds
+}
+
+// reachDate notes a certified round's date, and returns the latest.
+func (c *factCache) reachDate(date int64) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.date = max(c.date, date)
+	return c.date
 }
 
 // reach notes a certified round, and returns the newest.
@@ -131,6 +140,7 @@ func (q *inquiry) next(ctx context.Context, ids []proof.Hash, o client.ProveOpti
 		bundle, answers, err := prove(ctx, ids[:count], o)
 		switch limited := errors.Is(err, client.ErrRateLimited) && ctx.Err() == nil; {
 		case err == nil:
+			q.cache.reachDate(bundle.Checkpoint.Time)
 			if q.add(answers...); q.routine != nil {
 				q.routine.use(count)
 			}

@@ -49,10 +49,14 @@ func (b *bill) goodsValue() Value {
 	return b.offered[0].Of(b.goods)
 }
 
+func (b *bill) checkLapse(now moment) error {
+	return cmp.Or(now.checkLapse(b.price.Terms), now.checkLapse(b.goodsValue().Terms))
+}
+
 // checkTrade is what both parties ask of a deal of so many legs before they enter it:
 // that nothing in it has lapsed, and that it leaves each of some inputs fit to be redeemed.
-func (b *bill) checkTrade(inputs []*history, legs int) error {
-	if err := cmp.Or(b.price.checkLapse(), b.goodsValue().checkLapse()); err != nil {
+func (b *bill) checkTrade(now moment, inputs []*history, legs int) error {
+	if err := b.checkLapse(now); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(inputs, func(h *history) bool { return !h.outlasts(legs) }) {

@@ -36,7 +36,7 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 	if w.isPayee(&i.bill) {
 		return errors.New("a wallet cannot pay its own invoice")
 	}
-	if err := i.checkTrade(i.offered, MaxLegs); err != nil {
+	if err := i.checkTrade(w.now(), i.offered, MaxLegs); err != nil {
 		return err
 	}
 	reached := i.checkpoint
@@ -46,6 +46,10 @@ func (w *Wallet) checkInvoice(ctx context.Context, i *Invoice) error {
 		if reached, err = w.latest(ctx); err != nil {
 			return err
 		}
+	}
+	// The wallet does not keep this date: a payee may show a round that a retired committee's keys have signed.
+	if err := i.checkLapse(moment{w.clock(), reached.Time}); err != nil {
+		return err
 	}
 	if i.last > reached.Round+w.invoiceRounds() {
 		return fmt.Errorf("%w: the invoice could lock vouchers for over %d rounds", ErrMalformed, w.invoiceRounds())

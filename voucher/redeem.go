@@ -17,7 +17,8 @@ import (
 // It is ErrAborted only if none did.
 // If the token's rate or quota was the cause, the error is also client.ErrRateLimited: call again later.
 //
-// The issuer credits only what is certified before the lapse, and sets the rest apart as late.
+// The issuer credits only what is certified before the lapse, and sets the rest apart as late. Vouchers that have
+// lapsed by the network's date, and not by this device's clock, are kept, and the call is ErrLapsed.
 func (w *Wallet) Redeem(ctx context.Context, terms Terms, account string) (reports [][]byte, err error) {
 	payee, err := accountOwner(account)
 	if err != nil {
@@ -108,6 +109,9 @@ func mostInOneDeal(vouchers []*history) (count int) {
 // redeem makes one deal of those of some vouchers that are still free, if any is.
 func (w *Wallet) redeem(ctx context.Context, payee proof.Owner, vouchers []*history) (report []byte, err error) {
 	latest, err := w.latest(ctx)
+	if err == nil {
+		err = w.now().checkAhead(vouchers[0].Terms)
+	}
 	if err != nil {
 		return nil, err
 	}

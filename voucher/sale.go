@@ -49,6 +49,9 @@ func (w *Wallet) beginSale(ctx context.Context, n nonce, payee proof.Owner, pric
 		return nil, err
 	}
 	latest, err := w.latest(ctx)
+	if err == nil {
+		err = w.now().checkLapse(price.Terms)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +65,9 @@ func (w *Wallet) Offer(ctx context.Context, goods, price Value) (*Sale, error) {
 		return nil, err
 	}
 	s, err := w.Invoice(ctx, price)
+	if err == nil {
+		err = w.now().checkLapse(goods.Terms)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +181,7 @@ func (s *Sale) take(p *payment) error {
 	case s.taken == payload:
 		return nil
 	case s.canTake(payload):
-		if s.kept[payload] = cmp.Or(unfit, p.checkTrade(p.inputs(), p.deal.vouchers())); s.kept[payload] == nil {
+		if s.kept[payload] = cmp.Or(unfit, p.checkTrade(s.wallet.now(), p.inputs(), p.deal.vouchers())); s.kept[payload] == nil {
 			s.taken = payload
 		}
 		return s.kept[payload]

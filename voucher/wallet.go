@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
@@ -29,6 +30,7 @@ type Wallet struct {
 	keys
 	client  *client.Client
 	records records
+	clock   func() time.Time
 	signing chan struct{} // held while a payment is made, so that two taps on one invoice make one
 
 	books     books
@@ -70,7 +72,7 @@ func Open(ctx context.Context, c Config) (*Wallet, error) {
 		k.chip = &key{c.Chip, owner}
 	}
 	w := &Wallet{
-		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1), allowance: newAllowance(),
+		keys: k, client: c.Client, records: newRecords(k, c.Store), signing: make(chan struct{}, 1), allowance: newAllowance(), clock: time.Now,
 		books: books{batches: map[string]bool{}, issued: map[Terms]map[Serial]uint64{}, linked: map[Terms]map[batchID]LinkBatch{}},
 		stock: stock{}, openBills: map[string]bool{}, endedOf: map[string][]string{},
 		held: map[proof.Hash]holding{}, reserved: map[proof.Hash]*bill{}, spent: map[string]bool{},
@@ -150,6 +152,7 @@ func (w *Wallet) latest(ctx context.Context) (proof.Checkpoint, error) {
 		return latest, fmt.Errorf("fetch the newest round: %w", err)
 	}
 	w.proved.reach(latest.Round)
+	w.proved.reachDate(latest.Time)
 	w.release(func(b *bill) bool { return b.last <= latest.Round })
 	return latest, nil
 }

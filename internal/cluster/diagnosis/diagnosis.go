@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -36,6 +37,8 @@ type Facts struct {
 	Shards, Leaderless []uint16
 	Paused             bool
 	Archive            Archive
+	// DateLead is how far the newest round's date is ahead of the gateway's clock.
+	DateLead time.Duration
 }
 
 // Report is what one node says.

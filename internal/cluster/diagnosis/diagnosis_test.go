@@ -164,7 +164,11 @@ func TestTheCauseIsBlamedAndNotItsVictims(t *testing.T) {
 			w.say("aggregator-*", wire.Symptom{Kind: wire.NoArchive, Detail: "it hangs"})
 			w.Archive.State = "lagging"
 		},
-		"warning clock_skew gateway-0":   func(w *world) { w.spoil(wire.SkewedPeer, "gateway-0", "*") },
+		"warning dates_ahead": func(w *world) { w.DateLead = time.Minute },
+		"warning clock_skew gateway-0": func(w *world) { // its own slow clock makes the dates seem ahead
+			w.spoil(wire.SkewedPeer, "gateway-0", "*")
+			w.DateLead = time.Minute
+		},
 		"warning seat_false certifier-5": func(w *world) { w.spoil(wire.FalsePeer, "aggregator-0-0", "certifier-5") },
 		"warning disk_slow certifier-6": func(w *world) { // a liar is believed only about itself
 			w.say("certifier-6", wire.Symptom{Kind: wire.SlowDisk})

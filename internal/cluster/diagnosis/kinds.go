@@ -36,6 +36,7 @@ const (
 	LinkSlow          Kind = "link_slow"
 	NodeUnready       Kind = "node_unready"
 	ClockSkew         Kind = "clock_skew"
+	DatesAhead        Kind = "dates_ahead"
 	RoundsPaused      Kind = "rounds_paused"
 	RoundsLate        Kind = "rounds_late"
 	NoLeader          Kind = "shard_leaderless"
@@ -88,6 +89,7 @@ var kinds = []listing{
 	{Repairing, unharmed, "Nothing: the seats see to it. Afterwards, mend the machine or let another join."},
 	{NoSpare, unharmed, "Bring a machine back, or let another join with `keelstone machine add`."},
 	{ClockSkew, unharmed, "Mend time synchronisation on its machine."},
+	{DatesAhead, unharmed, "Mend the certifiers' clocks if they are still fast. Dates never go back, so tell issuers to let vouchers lapse after that date."},
 	{RoundsPaused, unharmed, "If the network has just started, wait. Otherwise look for `the attempt failed` in the sequencer's log."},
 	{RoundsLate, unharmed, "Look for `the attempt failed` in the sequencer's log. Restart it, and another replica takes over."},
 	{NoLeader, unharmed, "Look for `cannot lead` in its replicas' logs. Bring back the one that led last, with its disk as it is."},

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // One bad link does not show which end is at fault. Many do: the blame goes to a site or
@@ -247,5 +248,10 @@ func (e *examination) findClocks() {
 	for _, name := range slices.Sorted(maps.Keys(skews)) {
 		way := map[int]string{1: "ahead", -1: "behind"}[cmp.Compare(skews[name], 0)]
 		e.add(Problem{Kind: ClockSkew, Nodes: []string{name}, Cause: fmt.Sprintf("%s has a clock that is %s %s.", name, about(skews[name].Abs()), way)})
+	}
+	// A date outlasts the fast clocks that gave it. Whatever this gateway's own clock is behind is no lead.
+	if lead := e.DateLead + min(skews[e.Gateway], 0); lead > proof.MaxClockLead {
+		cause := fmt.Sprintf("Rounds are dated %s ahead, as five certifiers' clocks are or were fast.", about(lead))
+		e.add(Problem{Kind: DatesAhead, Cause: cause, Effect: "Vouchers that lapse before that date cannot be paid, and no mirror or file shows a state unspent."})
 	}
 }

@@ -106,6 +106,9 @@ func (s *Service) facts() diagnosis.Facts {
 		Leaderless: *s.leaderless.Load(), Paused: s.config.View.Chain.Paused(),
 		Archive: diagnosis.Archive{State: archive.State, Detail: printable(archive.Detail, longestReason), Slowest: uint16(archive.GetShard())},
 	}
+	if t.Newest.Round() > 0 { // no certifier has dated the genesis
+		f.DateLead = time.Until(time.UnixMilli(t.Newest.Header().Time))
+	}
 	for _, span := range t.Cut {
 		f.Shards = append(f.Shards, span.Shard)
 	}

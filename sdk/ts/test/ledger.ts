@@ -15,6 +15,8 @@ export class Ledger {
   round = 1;
   /** In Unix milliseconds. */
   dateOf = (round: number) => round;
+  /** The date that answers show. While it is behind `dateOf`, wallets learn of a lapse only once they have paid. */
+  newestDate = 0;
   readonly leaves = new Map<Hash, { payload: Hash; round: number }>();
 
   bind({ owner, source, payload, lastRound = Infinity }: Spend) {
@@ -54,7 +56,7 @@ export class Ledger {
   }
 
   #newest() {
-    return { header: { round: this.round }, checkpoint };
+    return { header: { round: this.round, time: this.newestDate }, checkpoint };
   }
 
   #state(id: Hash) {

@@ -134,6 +134,30 @@ test("a date that lags credits no late payment", async (t) => {
   }
 });
 
+test("no money moves that the rounds' dates call lapsed", async () => {
+  const { ledger, open, bank, terms, of, lapseAt } = await town();
+  // Each call is made by a device that has seen no round yet.
+  const person = async () => {
+    const [seed, store] = [newSeed(), new MemoryStore()];
+    await bank.issue(of(5));
+    await pay(bank, await (await open(seed, store)).invoice(of(5)));
+    return () => open(seed, store);
+  };
+  const [alice, bob, till] = [await person(), await person(), await open()];
+  const [early, unsigned] = [await till.invoiceTo(of(3), "shop"), await till.invoiceTo(of(3), "shop")];
+  const payment = await (await bob()).sign(early.invoice);
+  lapseAt(++ledger.round);
+  ledger.newestDate = ledger.dateOf(ledger.round);
+  const lapsed = { code: "lapsed" };
+  await assert.rejects((await open()).invoiceTo(of(3), "shop"), lapsed);
+  await assert.rejects((await alice()).offer(of(3), amountOf({ ...terms, lapses: 0 }, 1)), lapsed);
+  await assert.rejects((await alice()).sign(unsigned.invoice), lapsed);
+  await assert.rejects(early.collect(payment), lapsed);
+  await assert.rejects((await alice()).redeem(terms, "shop"), lapsed);
+  ledger.round += 100;
+  for (const w of [await alice(), await bob()]) assert.deepEqual([await w.sync(), w.balance(terms)], [0, 5]);
+});
+
 test("another store's vouchers are set apart", async () => {
   const { seed, open, bank, terms, of, holder } = await town();
   const [shop, elsewhere] = [await holder(50), await open(seed)];

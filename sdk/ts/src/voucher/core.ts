@@ -45,7 +45,7 @@ export async function latest(
   options: CallOptions,
 ): Promise<CertifiedRound> {
   const round = await client.latest(options);
-  proved.reach(round.header.round);
+  proved.reach(round.header);
   for (const offer of reservations) if (offer.lastRound <= round.header.round) reservations.delete(offer);
   return round;
 }

@@ -36,16 +36,19 @@ export class Facts {
   readonly unspent = new Map<Hash, number>();
   /** The newest round that the network is known to have reached. */
   round = 0;
+  /** The latest date that a round is known to have, in Unix milliseconds. */
+  date = 0;
 
   add(...states: readonly State[]): void {
     for (const s of states) {
-      this.reach(s.asOf.header.round);
+      this.reach(s.asOf.header);
       if (s.outcome === "spent") this.spent.set(s.stateId, { payload: s.payload, round: s.round });
       else this.unspent.set(s.stateId, Math.max(this.unspentAt(s.stateId), s.asOf.header.round));
     }
   }
 
-  reach(round: number): void {
+  reach({ round, time }: { round: number; time: number }): void {
+    this.date = Math.max(this.date, time);
     this.round = Math.max(this.round, round);
   }
 

@@ -14,7 +14,7 @@ import { type Bill, type Payment, plan } from "./payment.js";
 import { dealTagIn, Kind, receiptIn } from "./records.js";
 import { catchUp } from "./replay.js";
 import { drive, enter } from "./settle.js";
-import { checkLapse, hashFor, MAX_SIZE, NONCE_BYTES, type Value } from "./terms.js";
+import { checkAhead, checkLapse, hashFor, MAX_SIZE, NONCE_BYTES, type Value } from "./terms.js";
 import { checkStatement } from "./verify.js";
 
 /** What a link is worth. Anyone can make one with any text, so check it with `sameValue`. */
@@ -91,6 +91,7 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
   try {
     checkLapse(value);
     const round = await latest(core, options).catch(unsettled);
+    checkAhead(value, core.proved.date);
     const p = await claimUntil(round.header.round + CLAIM_ROUNDS).sign();
     await enter(core, p, options).catch(unsettled);
     return await drive(core, p, p.spends, options);

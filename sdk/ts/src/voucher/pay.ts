@@ -1,7 +1,7 @@
 import type { CallOptions } from "../client/options.js";
 import { throwIfAborted } from "../stop.js";
 import { until } from "../time.js";
-import { type Checkpoint, encodeCheckpoint } from "../verify/checkpoint.js";
+import { type Checkpoint, encodeCheckpoint, type Header } from "../verify/checkpoint.js";
 import type { OwnerKey } from "../verify/keys.js";
 import { stateId } from "../verify/spend.js";
 import { type Core, latest } from "./core.js";
@@ -33,13 +33,17 @@ export class Payer {
     const { bill, checkpoint } = openInvoice(invoice);
     demand(checkpoint.header.network === client.network.id, "foreign", "the invoice is for another network");
     if (keys.isPayee(bill)) throw new Error("a wallet cannot pay its own invoice");
+    let reached: Header;
     try {
-      checkTrade(bill, bill.offered, MAX_LEGS);
+      checkTrade(bill, bill.offered, MAX_LEGS, this.#core.proved.date);
+      reached = await this.#reached(checkpoint, options);
+      // The wallet does not keep this date: a payee may show a round that a retired committee's keys have signed.
+      checkTrade(bill, [], MAX_LEGS, reached.time);
     } catch (error) {
       if (!hasCode(error, "lapsed")) throw error;
       return this.#answer(bill, options, error);
     }
-    const near = bill.lastRound <= (await this.#reached(checkpoint, options)) + invoiceRounds(client.network);
+    const near = bill.lastRound <= reached.round + invoiceRounds(client.network);
     demand(near, "malformed", `the invoice could lock vouchers for over ${invoiceRounds(client.network)} rounds`);
     await checkHistories(this.#core, bill.offered, options);
     return this.#answer(bill, options);
@@ -113,12 +117,12 @@ export class Payer {
   }
 
   /** A round that the network is known to have reached. */
-  async #reached(checkpoint: Checkpoint, options: CallOptions): Promise<number> {
+  async #reached(checkpoint: Checkpoint, options: CallOptions): Promise<Header> {
     try {
-      return this.#core.client.verifier.checkpoint(encodeCheckpoint(checkpoint)).header.round;
+      return this.#core.client.verifier.checkpoint(encodeCheckpoint(checkpoint)).header;
     } catch (error) {
       if (isForgery(error)) throw causedBy("counterfeit", error);
-      return (await latest(this.#core, options)).header.round; // one of the two has missed a change of committee
+      return (await latest(this.#core, options)).header; // one of the two has missed a change of committee
     }
   }
 

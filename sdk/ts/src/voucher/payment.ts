@@ -3,7 +3,7 @@ import type { Spend } from "../verify/spend.js";
 import { Deal, GUARD_SHARE } from "./deal.js";
 import { demand } from "./errors.js";
 import { type History, hasRoom, LONG_HISTORY, outlasts } from "./history.js";
-import { amountOf, checkLapse, encodeOwner, sameTerms, type Value } from "./terms.js";
+import { amountOf, checkAhead, checkLapse, encodeOwner, sameTerms, type Value } from "./terms.js";
 
 /** How long an invoice can be paid, and so how long an abandoned payment locks its vouchers: a minute, and 60 rounds at least. */
 export function invoiceRounds({ roundMs }: { readonly roundMs: number }): number {
@@ -39,8 +39,11 @@ export function goodsOf({ offered: [first], goods }: Bill): Value | undefined {
  * What both parties ask of a deal of so many legs before they enter it: that
  * nothing in it has lapsed, and that it leaves each of some inputs fit to be redeemed.
  */
-export function checkTrade({ price, offered }: Bill, inputs: readonly History[], legs: number): void {
-  for (const terms of [price, ...offered.map((h) => h.value)]) checkLapse(terms);
+export function checkTrade({ price, offered }: Bill, inputs: readonly History[], legs: number, dateMs: number): void {
+  for (const terms of [price, ...offered.map((h) => h.value)]) {
+    checkLapse(terms);
+    checkAhead(terms, dateMs);
+  }
   const fit = inputs.every((h) => outlasts(h, legs));
   demand(fit, "too_large", LONG_HISTORY);
 }

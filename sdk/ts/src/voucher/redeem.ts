@@ -10,7 +10,7 @@ import { newNonce } from "./keys.js";
 import { pay } from "./pay.js";
 import { invoiceRounds } from "./payment.js";
 import { drive } from "./settle.js";
-import { amountOf, MAX_AMOUNT, MAX_LEGS, type Terms } from "./terms.js";
+import { amountOf, checkAhead, MAX_AMOUNT, MAX_LEGS, type Terms } from "./terms.js";
 
 export async function redeem(core: Core, terms: Terms, account: string, options: CallOptions) {
   const payee = accountOwner(account);
@@ -66,6 +66,7 @@ async function redeemOnce(core: Core, payee: string, some: readonly History[], o
   const locked = holdings.locked();
   const vouchers = some.filter(({ id }) => holdings.held.has(id) && !locked.has(id));
   if (!vouchers[0]) return undefined;
+  checkAhead(vouchers[0].value, core.proved.date);
   const [reservation, price] = [{ vouchers, lastRound }, amountOf(vouchers[0].value, worth(vouchers))];
   holdings.reservations.add(reservation);
   const p = await pay(

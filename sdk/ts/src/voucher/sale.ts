@@ -16,7 +16,7 @@ import { type Bill, checkTrade, inputsOf, invoiceRounds, type Payment } from "./
 import { checkPayment } from "./prover.js";
 import { Kind } from "./records.js";
 import { drive, enter, watch } from "./settle.js";
-import { lapsed, MAX_LEGS, type Value } from "./terms.js";
+import { checkAhead, lapsed, MAX_LEGS, type Value } from "./terms.js";
 
 /** Bounds what one sale stores of payments that have not committed. A payer can make any number, for nothing. */
 export const MAX_PAYMENTS = 4;
@@ -47,6 +47,7 @@ export class Sale {
     price: Value,
     { goods, account }: { goods?: Value; account?: string } = {},
   ) {
+    for (const terms of goods ? [goods, price] : [price]) checkAhead(terms, core.proved.date);
     const nonce = account ? core.keys.marked(newNonce(), account) : newNonce();
     const lastRound = latest.header.round + invoiceRounds(core.client.network);
     this.#core = core;
@@ -133,7 +134,7 @@ export class Sale {
       return new VoucherError("closed", CLOSED);
     }
     try {
-      checkTrade(p.bill, inputsOf(p), vouchers);
+      checkTrade(p.bill, inputsOf(p), vouchers, this.#core.proved.date);
     } catch (why) {
       unfit ??= why;
     }

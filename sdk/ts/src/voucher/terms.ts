@@ -86,6 +86,17 @@ export function lapsed({ text, lapses }: Terms, detail = ""): VoucherError {
   return new VoucherError("lapsed", `"${text}" ended at ${new Date(lapses * 1000).toISOString()}${detail}`);
 }
 
+/**
+ * Throws if some terms have lapsed by a round's date, and not by the device's clock. The issuer
+ * goes by the date of the payment's round, which is never before an earlier round's.
+ */
+export function checkAhead(terms: Terms, dateMs: number): void {
+  const lapseMs = terms.lapses * 1000;
+  if (Date.now() >= lapseMs || dateMs < lapseMs) return;
+  const date = new Date(Math.min(dateMs, LAST_DATE * 1000)).toISOString();
+  throw lapsed(terms, ` by the network's date, ${date}, which is ahead of this device's clock`);
+}
+
 export function checkLapse(terms: Terms, atMs = Date.now()): void {
   if (terms.lapses !== 0 && atMs >= terms.lapses * 1000) throw lapsed(terms);
 }

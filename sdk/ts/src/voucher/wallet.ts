@@ -205,7 +205,8 @@ export class Wallet {
    * If it throws, some deals may have committed: `sync`, and `receipts` has their reports. If the token's rate or
    * quota was the reason, the error's `cause` is an UnavailableError with the refusal "rate limited": call again later.
    *
-   * The issuer credits only what is certified before the lapse, and sets the rest apart as late.
+   * The issuer credits only what is certified before the lapse, and sets the rest apart as late. Vouchers that have
+   * lapsed by the network's date, and not by this device's clock, are kept, and the call throws "lapsed".
    */
   redeem(terms: Terms, account: string, options: CallOptions = {}): Promise<Uint8Array<ArrayBuffer>[]> {
     return redeem(this.#core, terms, account, options);
