@@ -79,7 +79,8 @@ func (w *Wallet) Balance(terms *Terms) (int64, error) {
 	return int64(w.wallet.Balance(parsed)), err
 }
 
-// UpToDate reports whether the balance is complete: the last Sync has succeeded, and no deal is open.
+// UpToDate reports whether the balance is complete: the last Sync has succeeded, no deal is open,
+// and the wallet has met no deal of another device's since.
 func (w *Wallet) UpToDate() bool { return w.wallet.UpToDate() }
 
 // Vouchers lists what the wallet holds.

@@ -91,6 +91,9 @@ func (w *Wallet) sift(ctx context.Context, q *inquiry, ids []proof.Hash, take fu
 	var withheld error
 	err := q.survey(ctx, ids, 0, func(asked []proof.Hash, refusal error) error {
 		withheld = cmp.Or(withheld, refusal)
+		if w.holdsSpent(q.known, asked) {
+			w.synced.Store(false) // until its change is read
+		}
 		err := errors.Join(take(q.known.unspent(asked)), w.dropSpent(ctx, q.known, asked))
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -103,6 +106,12 @@ func (w *Wallet) sift(ctx context.Context, q *inquiry, ids []proof.Hash, take fu
 		return err
 	})
 	return errors.Join(err, withheld)
+}
+
+func (w *Wallet) holdsSpent(known facts, ids []proof.Hash) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(ids, func(id proof.Hash) bool { return known[id].Spent && w.held[id].history != nil })
 }
 
 // dropSpent deletes those of some vouchers that the facts show to be spent.

@@ -74,6 +74,8 @@ type payment struct {
 	guard      *guard            // nil in a redemption, whose bill no other device has, and in an earlier release's payment
 
 	deal *deal
+	// reopened is set if the outbox has it from a store. Other devices may then have made deals before and after it.
+	reopened bool
 }
 
 // inputs returns the vouchers in the order of the deal's legs.

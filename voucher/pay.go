@@ -190,6 +190,11 @@ func (w *Wallet) follow(ctx context.Context, payment []byte, send bool) error {
 		}
 		p, receipt = w.recall(given)
 	}
+	w.mu.Lock()
+	if _, finished := w.finished[dealTagIn(receipt)]; p == nil && receipt != "" && !finished { // another device has settled it
+		w.synced.Store(false)
+	}
+	w.mu.Unlock()
 	switch {
 	case p != nil && send:
 		err = w.drive(ctx, p, p.spends())

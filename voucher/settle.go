@@ -36,7 +36,8 @@ func (w *Wallet) openName(p *payment) (name string, isParty bool) {
 
 // reopen puts a payment from a store in the outbox, unless it has been settled since it was read. The caller holds mu.
 func (w *Wallet) reopen(p *payment) {
-	if _, finished := w.finished[w.records.dealTag(p)]; !finished {
+	if _, finished := w.finished[w.records.dealTag(p)]; !finished && w.open[p.deal.payload()] == nil {
+		p.reopened = true
 		w.open[p.deal.payload()] = p
 	}
 }
@@ -69,6 +70,9 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 		}
 	}
 	w.proved.add(slices.Collect(maps.Values(q.known))...) // so that the deal's round takes no lookup
+	if p.reopened {                                       // its proceeds may be spent already
+		w.synced.Store(false)
+	}
 	if err := w.settle(ctx, p, q.known, w.proceeds(p, q.known)); err != nil {
 		return unsettled(err)
 	}

@@ -51,22 +51,26 @@ type reconciliation struct {
 // reconcile goes round again for a deal that ended meanwhile with a leg out of reach, as only its receipt leads to that
 // refund. It does so too for a record that was listed and not returned, which other devices may have deleted and restored.
 func (w *Wallet) reconcile(ctx context.Context, backups ...Store) error {
-	err := w.reconcileOnce(ctx, backups)
+	behind, err := w.reconcileOnce(ctx, backups)
 	if err == nil && w.unread.Load() || errors.Is(err, errWithheld) && ctx.Err() == nil {
-		err = w.reconcileOnce(ctx, backups)
+		behind, err = w.reconcileOnce(ctx, backups)
 	}
-	w.synced.Store(err == nil)
+	w.synced.Store(err == nil && !behind)
 	return err
 }
 
-func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
+// maxReadings bounds how often a call goes round for what other devices store meanwhile.
+const maxReadings = 3
+
+// reconcileOnce reports whether other devices have stored more than it could keep up with.
+func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) (behind bool, err error) {
 	if w.unread.Load() {
 		w.synced.Store(false) // until it is replayed
 		w.unread.Store(false)
 	}
 	own, err := w.look(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	r := reconciliation{Wallet: w, stores: shelves{own}, q: w.inquire()}
 	r.q.routine = w.allowance
@@ -77,15 +81,24 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 			r.stores = append(r.stores, backup)
 		}
 	}
-	// The stores come first, as a gateway that does not answer may use up the call's time.
-	failures = append(failures, r.read(ctx), r.readReceipts(ctx), r.spread(ctx))
-	_, offline := w.latest(ctx)
-	if failures = append(failures, offline); offline == nil {
-		failures = append(failures, r.consult(ctx))
+	var offline error
+	for readings := 1; ; readings++ {
+		listed := r.stores.named(moneyRecords...)
+		// The stores come first, as a gateway that does not answer may use up the call's time.
+		failures = append(failures, r.read(ctx), r.readReceipts(ctx), r.spread(ctx))
+		_, offline = w.latest(ctx)
+		if failures = append(failures, offline); offline == nil {
+			failures = append(failures, r.consult(ctx))
+		}
+		failures = append(failures, r.scrub(ctx))
+		// New listings show what came of the deals that were settled meanwhile, by this call or another.
+		err = each(ctx, r.stores, func(_ int, s *shelf) error { return s.list(ctx) })
+		behind = r.hasNews(listed)
+		if !behind || readings == maxReadings || cmp.Or(err, errors.Join(failures...)) != nil {
+			break
+		}
 	}
-	failures = append(failures, r.scrub(ctx))
-	// New listings show what came of the deals that were settled meanwhile, by this call or another.
-	if err = each(ctx, r.stores, func(_ int, s *shelf) error { return s.list(ctx) }); err == nil {
+	if err == nil {
 		err = r.spread(ctx)
 	}
 	w.noteListing(own)
@@ -96,7 +109,34 @@ func (w *Wallet) reconcileOnce(ctx context.Context, backups []Store) error {
 	if err == nil && offline == nil { // last, so that strangers cannot use up the call's time
 		err = r.sweep(ctx)
 	}
-	return cmp.Or(errors.Join(append(failures, err)...), errors.Join(unread...))
+	return behind, cmp.Or(errors.Join(append(failures, err)...), errors.Join(unread...))
+}
+
+// moneyRecords are the kinds that a balance rests on.
+var moneyRecords = []string{heldRecord, openRecord, paidRecord, abortedRecord}
+
+// hasNews reports whether another device has stored a voucher or a deal since an earlier listing.
+// The lookups in between may have dropped the voucher that it paid with, and only those records lead to the change.
+func (r *reconciliation) hasNews(listed []string) bool {
+	names := r.stores.named(moneyRecords...)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := map[string]bool{} // by the tag of a voucher or a deal
+	for _, h := range r.held {
+		known[tagIn(h.name)] = true
+	}
+	for _, p := range r.open {
+		known[r.records.dealTag(p)] = true
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		if _, old := slices.BinarySearch(listed, name); old {
+			return false
+		} else if name[:1] == heldRecord {
+			return !known[tagIn(name)] && !r.spent[tagIn(name)]
+		}
+		_, finished := r.finished[dealTagIn(name)]
+		return !finished && !known[dealTagIn(name)]
+	})
 }
 
 // detours is how many of a Sync's passes may leave states out, so that a brief refusal beside a dead shard holds up nothing.

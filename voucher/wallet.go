@@ -40,7 +40,7 @@ type Wallet struct {
 	allowance *allowance
 	scrubbed  sync.Map    // the set of each storedAt that Sync has found sound
 	overLimit atomic.Bool // the token has failed a redemption, and no Redeem has caught up since
-	synced    atomic.Bool // the last Sync has succeeded
+	synced    atomic.Bool // the last Sync has succeeded, and nothing has shown since that other devices are ahead of it
 	unread    atomic.Bool // a receipt that may owe refunds has been written since the last Sync began
 
 	mu        sync.Mutex
@@ -126,8 +126,8 @@ func (w *Wallet) Vouchers() (vouchers []Voucher) {
 	return vouchers
 }
 
-// UpToDate reports whether Balance and Vouchers are complete, as of the last Sync: it has succeeded,
-// and no deal is open. Otherwise they may lack money that is the wallet's, or count some that is spent.
+// UpToDate reports whether Balance and Vouchers are complete, as of the last Sync: it has succeeded, no deal is open,
+// and the wallet has met no deal of another device's since. Otherwise they may lack money that is the wallet's, or count some that is spent.
 func (w *Wallet) UpToDate() bool { return len(w.outbox()) == 0 && w.synced.Load() && !w.unread.Load() }
 
 // Balance returns the worth of the vouchers on these terms that are not locked, or MaxAmount if that is less. See also UpToDate.

@@ -35,6 +35,8 @@ export class Holdings {
   readonly spent = new Set<string>();
   /** The outbox, by each deal's payload. */
   readonly open = new Map<Hash, Payment>();
+  /** The payments that it has had from a store. Other devices may have made deals before and after those. */
+  readonly reopened = new WeakSet<Payment>();
   /** The name of each decided deal's receipt, by the deal's tag. */
   readonly ended = new Map<string, string>();
   /** What each receipt that is read, and not yet accounted for, may have given the wallet. */
@@ -47,7 +49,7 @@ export class Holdings {
   readonly scrubbed = { own: new Set<string>(), backup: new Set<string>() };
   /** The token has failed a redemption, and no `redeem` has caught up since. */
   overLimit = false;
-  /** The last `sync` has succeeded. */
+  /** The last `sync` has succeeded, and nothing has shown since that other devices are ahead of it. */
   synced = false;
   /** A receipt that may owe refunds has been written since the last `sync` began. */
   unread = false;
@@ -80,7 +82,9 @@ export class Holdings {
 
   /** Puts a payment from a store in the outbox, unless it has been settled since it was read. */
   reopen(p: Payment): void {
-    if (!this.finished.has(this.#records.tag(p.deal.payload))) this.open.set(p.deal.payload, p);
+    if (this.finished.has(this.#records.tag(p.deal.payload)) || this.open.has(p.deal.payload)) return;
+    this.open.set(p.deal.payload, p);
+    this.reopened.add(p);
   }
 
   /** Adds a stored voucher, and of two histories of one keeps the shorter. */
@@ -136,6 +140,7 @@ export class Holdings {
     const withheld: unknown[] = [];
     await inquiry.survey(ids, 0, async (asked, refusal) => {
       if (refusal) withheld.push(refusal);
+      if (asked.some((id) => this.held.has(id) && inquiry.known.spent.has(id))) this.synced = false; // until its change is read
       await Promise.all([take?.(inquiry.known.notSpent(asked)), this.dropSpent(inquiry.known, asked, options)]);
       for (const id of asked.filter((id) => this.held.has(id))) {
         this.#unspentAt.set(id, Math.max(this.#unspentAt.get(id) ?? 0, inquiry.heardAt(id)));

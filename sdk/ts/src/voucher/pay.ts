@@ -103,6 +103,7 @@ export class Payer {
     if (open) return drive(this.#core, open, send ? open.spends : [], options);
     const receipt = holdings.receiptOf(given);
     demand(receipt, "foreign", "this wallet has no record of the payment");
+    if (!holdings.finished.has(dealTagIn(receipt))) holdings.synced = false; // another device has settled it
     demand(receipt[0] === Kind.committed, "aborted", ABORTED);
   }
 

@@ -60,6 +60,7 @@ export async function drive(core: Core, p: Payment, spends: readonly Spend[], op
   } catch (error) {
     if (!p.deal.decide(known)) throw failure("unsettled", messageOf(error), error);
   }
+  if (core.holdings.reopened.has(p)) core.holdings.synced = false; // its proceeds may be spent already
   await settle(core, p, known, proceeds(core, p, known), options).catch(unsettled);
   if (p.deal.decide(known) === "aborted") throw failure("aborted", ABORTED);
 }

@@ -36,22 +36,27 @@ export async function readStore(core: Core, options: CallOptions): Promise<void>
 /** After a failure it still does all that it can. It returns how many deals are open. */
 export async function reconcile(core: Core, backup: Store | undefined, options: CallOptions): Promise<number> {
   const { holdings } = core;
+  let behind: boolean;
   try {
-    await reconcileOnce(core, backup, options).catch((error) => {
+    behind = await reconcileOnce(core, backup, options).catch((error) => {
       if (!(error instanceof WithheldError)) throw error;
       return reconcileOnce(core, backup, options); // other devices may have deleted the record, and restored it
     });
     // A deal has ended meanwhile with a leg out of reach. Only its receipt leads to that refund.
-    if (holdings.unread) await reconcileOnce(core, backup, options);
+    if (holdings.unread) behind = await reconcileOnce(core, backup, options);
   } catch (error) {
     holdings.synced = false;
     throw error;
   }
-  holdings.synced = true;
+  holdings.synced = !behind;
   return holdings.open.size;
 }
 
-async function reconcileOnce(core: Core, backup: Store | undefined, options: CallOptions): Promise<void> {
+/** Bounds how often a call goes round for what other devices store meanwhile. */
+const MAX_READINGS = 3;
+
+/** It returns whether other devices have stored more than it could keep up with. */
+async function reconcileOnce(core: Core, backup: Store | undefined, options: CallOptions): Promise<boolean> {
   const { holdings } = core;
   if (holdings.unread) [holdings.synced, holdings.unread] = [false, false];
   const r = await begin(core, options);
@@ -59,16 +64,41 @@ async function reconcileOnce(core: Core, backup: Store | undefined, options: Cal
   const failures: unknown[] = [];
   const note = (error: unknown) => void failures.push(error);
   if (backup) await new Shelf(core.records.in(backup), options).list().then((s) => stores.push(s), note);
-  // The stores come first, as a gateway that does not answer may use up the call's time.
-  for (const step of [read, readReceipts, spread]) await step(r).catch(note);
-  const online = await latest(core, options).catch(note);
-  if (online) await consult(r).catch(note);
-  await scrub(r).catch(note);
-  // New listings show what came of the deals that were settled meanwhile, by this call or another.
-  if (await Promise.all(stores.map((s) => s.list())).catch(note)) await spread(r).catch(note);
+  let [online, relisted, behind] = [false, false, true];
+  for (let left = MAX_READINGS; left > 0 && behind; left--) {
+    const listed = new Set(named(stores, ...MONEY));
+    // The stores come first, as a gateway that does not answer may use up the call's time.
+    for (const step of [read, readReceipts, spread]) await step(r).catch(note);
+    online = Boolean(await latest(core, options).catch(note));
+    if (online) await consult(r).catch(note);
+    await scrub(r).catch(note);
+    // New listings show what came of the deals that were settled meanwhile, by this call or another.
+    relisted = Boolean(await Promise.all(stores.map((s) => s.list())).catch(note));
+    behind = hasNews(r, listed);
+    if (failures.length > 0) break;
+  }
+  if (relisted) await spread(r).catch(note);
   for (const s of stores) await s.problems().then((problems) => problems.forEach(note), note);
   if (online) await sweep(r).catch(note); // last, so that strangers cannot use up the call's time
   throwAny(failures);
+  return behind;
+}
+
+/** The kinds of record that a balance rests on. */
+const MONEY = [Kind.held, Kind.open, Kind.committed, Kind.aborted];
+
+/**
+ * Whether another device has stored a voucher or a deal since an earlier listing. The lookups
+ * in between may have dropped the voucher that it paid with, and only those records lead to the change.
+ */
+function hasNews({ holdings, records, stores }: Reconciliation, listed: ReadonlySet<string>): boolean {
+  const held = new Set([...holdings.held.values()].map(({ name }) => tagIn(name)));
+  const open = new Set([...holdings.open.keys()].map((payload) => records.tag(payload)));
+  return named(stores, ...MONEY).some((name) => {
+    if (listed.has(name)) return false;
+    if (name[0] === Kind.held) return !held.has(tagIn(name)) && !holdings.spent.has(tagIn(name));
+    return !holdings.finished.has(dealTagIn(name)) && !open.has(dealTagIn(name));
+  });
 }
 
 /** How many of a call's passes may leave states out, so that a brief refusal beside a dead shard holds up nothing. */

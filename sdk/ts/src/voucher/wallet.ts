@@ -77,8 +77,8 @@ export class Wallet {
   }
 
   /**
-   * Whether `balance` and `vouchers` are complete, as of the last `sync`: it has succeeded, and no
-   * deal is open. Otherwise they may lack money that is the wallet's, or count some that is spent.
+   * Whether `balance` and `vouchers` are complete, as of the last `sync`: it has succeeded, no deal is open, and the wallet
+   * has met no deal of another device's since. Otherwise they may lack money that is the wallet's, or count some that is spent.
    */
   get upToDate(): boolean {
     const { synced, unread, open } = this.#core.holdings;
