@@ -76,7 +76,7 @@ func (w *Wallet) checkIssue(value Value, count, limit int) error {
 	if count < 1 || count > limit {
 		return fmt.Errorf("%w: one call issues 1 to %d vouchers, not %d", ErrMalformed, limit, count)
 	}
-	return cmp.Or(value.checkIssuer(w.Issuer()), checkTradable(value))
+	return cmp.Or(value.checkIssuer(w.Issuer()), w.checkTradable(value))
 }
 
 // issued returns the first state of a voucher that these keys own.

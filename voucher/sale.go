@@ -45,7 +45,7 @@ func (w *Wallet) InvoiceTo(ctx context.Context, price Value, account string) (*S
 }
 
 func (w *Wallet) beginSale(ctx context.Context, n nonce, payee proof.Owner, price Value) (*Sale, error) {
-	if err := checkTradable(price); err != nil {
+	if err := w.checkTradable(price); err != nil {
 		return nil, err
 	}
 	latest, err := w.latest(ctx)
@@ -61,7 +61,7 @@ func (w *Wallet) beginSale(ctx context.Context, n nonce, payee proof.Owner, pric
 
 // Offer begins a swap: a sale in which the payer gets goods from this wallet, in the deal that pays the price.
 func (w *Wallet) Offer(ctx context.Context, goods, price Value) (*Sale, error) {
-	if err := checkTradable(goods); err != nil {
+	if err := w.checkTradable(goods); err != nil {
 		return nil, err
 	}
 	s, err := w.Invoice(ctx, price)
@@ -78,11 +78,11 @@ func (w *Wallet) Offer(ctx context.Context, goods, price Value) (*Sale, error) {
 	return s, nil
 }
 
-func checkTradable(v Value) error {
+func (w *Wallet) checkTradable(v Value) error {
 	if err := v.check(); err != nil {
 		return err
 	}
-	return v.checkLapse()
+	return v.checkLapseAt(w.clock())
 }
 
 // ID names the sale in both parties' receipts.

@@ -70,8 +70,8 @@ func (w *Wallet) drive(ctx context.Context, p *payment, spends []proof.SignedSpe
 		}
 	}
 	w.proved.add(slices.Collect(maps.Values(q.known))...) // so that the deal's round takes no lookup
-	if p.reopened {                                       // its proceeds may be spent already
-		w.synced.Store(false)
+	if p.reopened {
+		w.synced.Store(false) // its proceeds may be spent already
 	}
 	if err := w.settle(ctx, p, q.known, w.proceeds(p, q.known)); err != nil {
 		return unsettled(err)
