@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 	"sync"
 	"time"
 
@@ -11,13 +12,12 @@ import (
 )
 
 // A round's date is never far ahead, but may lag. While a certifier with a slow clock is needed, dates stand
-// still until that clock has reached them, and then follow it. Rounds keep their pace, so counting them shows the lag.
+// still until that clock has reached them, and then follow it. Counting rounds shows where to look for that. But changes of
+// leader add rounds too, so only a standstill is evidence, and dates lag by no more than it lasted.
 const (
 	// The count begins at rounds from nearestCounted to farthestCounted before the payment's, each twice as far as the last.
 	nearestCounted, farthestCounted = 8, 1 << 16
-	// extraRounds allows for one round in so many that comes out of turn, as after a change of leader.
-	extraRounds = 256
-	maxDates    = 1 << 16
+	maxDates                        = 1 << 16
 )
 
 // dateCache keeps rounds' dates, which never change.
@@ -76,12 +76,12 @@ func (w *Wallet) checkRound(ctx context.Context, terms Terms, round uint64) erro
 	return w.countFromLater(ctx, terms, round, at)
 }
 
-// span returns the time that a number of rounds take at least.
+// span returns the time that a number of rounds usually take.
 func (w *Wallet) span(rounds uint64) time.Duration {
-	return time.Duration(rounds-rounds/extraRounds) * w.client.Network().RoundLength
+	return time.Duration(rounds) * w.client.Network().RoundLength
 }
 
-// countFromEarlier is ErrLapsed if so many rounds have passed since an earlier date that they reach the lapse.
+// countFromEarlier is ErrLapsed if the dates stood still before a round, and have since lagged by enough to reach the lapse.
 func (w *Wallet) countFromEarlier(ctx context.Context, terms Terms, round uint64, at time.Time) error {
 	for step := uint64(nearestCounted); step <= min(farthestCounted, round); step *= 2 {
 		earlier := max((round/step-1)*step, 1) // a multiple, which other payments share
@@ -94,11 +94,44 @@ func (w *Wallet) countFromEarlier(ctx context.Context, terms Terms, round uint64
 			return err
 		}
 		// Dates of a sound network differ from the count too, but by less than they may be ahead.
-		if counted := then.Add(passed); counted.Sub(at) > proof.MaxClockLead && terms.checkLapseAt(counted) != nil {
+		hidesLapse := func(lag time.Duration) bool {
+			return lag > proof.MaxClockLead && terms.checkLapseAt(at.Add(lag)) != nil
+		}
+		if !hidesLapse(then.Add(passed).Sub(at)) {
+			continue
+		}
+		stood, err := w.standstill(ctx, earlier, round)
+		if err != nil {
+			return err
+		}
+		if hidesLapse(w.span(stood)) {
 			return terms.errLagging(round)
 		}
 	}
 	return nil
+}
+
+// standstill looks where the dates between two rounds moved least, and returns for how many rounds they stood still there.
+func (w *Wallet) standstill(ctx context.Context, from, to uint64) (rounds uint64, err error) {
+	date := func(round uint64) (at time.Time) {
+		if err == nil {
+			at, err = w.dateOf(ctx, round)
+		}
+		return at
+	}
+	pace := func(a, b uint64) time.Duration { return date(b).Sub(date(a)) / time.Duration(b-a) }
+	low, high := from, to
+	for high-low > 1 && date(high).After(date(low)) {
+		if middle := low + (high-low)/2; pace(low, middle) < pace(middle, high) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	still := date(low)
+	first := sort.Search(int(low-from), func(i int) bool { return !date(from + uint64(i)).Before(still) })
+	later := sort.Search(int(to-low), func(i int) bool { return date(low + 1 + uint64(i)).After(still) })
+	return low - from - uint64(first) + uint64(later), err
 }
 
 // countFromLater judges a round that only repeats its parent's date. Rounds may

@@ -42,6 +42,10 @@ func TestADateThatLagsCreditsNoLatePayment(t *testing.T) {
 				return lapse.Add(-time.Duration(10+lateRound-min(round+1, lateRound)) * time.Second)
 			}
 		}
+		// hurried has right dates, of rounds that came quicker than their length. The early payment is just in time.
+		hurried := func(round uint64) time.Time {
+			return lapse.Add(-time.Second + trueDate(round).Sub(trueDate(earlyRound))*3/4)
+		}
 		const never = 1 << 20
 		for name, c := range map[string]struct {
 			date        func(uint64) time.Time
@@ -51,6 +55,7 @@ func TestADateThatLagsCreditsNoLatePayment(t *testing.T) {
 			"still standing":        {lagging(time.Hour, never), ErrUnsettled, ErrLapsed},
 			"stood, and then right": {lagging(time.Hour, newest), nil, ErrLapsed},
 			"stood, and then slow":  {lagging(25*time.Second, never), nil, ErrLapsed},
+			"extra rounds":          {hurried, nil, ErrLapsed},
 			"paused, and standing":  {paused(never), nil, ErrUnsettled},
 			"paused, and right":     {paused(newest), nil, ErrLapsed},
 		} {

@@ -16,8 +16,10 @@
 
 Neither count is made while the wallet's own clock is before the lapse, as whatever is certified by then is in time. So sales and passes go on through such an outage.
 
+[The first count refused honest payments](leader-changes-make-timely-payments-late.md), so it now needs a standstill too.
+
 **Cost.** After the lapse, one more round is fetched for each report, and up to 14 that reports share. A report from a standstill is `ErrUnsettled` until dates move. If rounds also paused later in that standstill, an honest payment can be listed as `Late`, even one that `Check` credited before the lapse.
 
-**What remains.** Dates that move and lag are seen only by the count. It misses time in which rounds paused, 5 s, and one round in 256, and looks back 131,072 rounds at most. So a pause that is followed by a slow clock's dates can still hide that much lateness. Nothing in the rounds tells it from a shorter pause. `TestOpenAPauseBeforeSlowDatesCreditsNoLatePayment` is expected to fail.
+**What remains.** Dates that move and lag are seen only by the count. It misses time in which rounds paused, 5 s, and all but one of several standstills, and looks back 131,072 rounds at most. So a pause that is followed by a slow clock's dates can still hide that much lateness. Nothing in the rounds tells it from a shorter pause. `TestOpenAPauseBeforeSlowDatesCreditsNoLatePayment` is expected to fail.
 
 **Tests.** `TestADateThatLagsCreditsNoLatePayment`, and "a date that lags credits no late payment" in TypeScript. Both failed before.

@@ -109,6 +109,7 @@ test("a date that lags credits no late payment", async (t) => {
   const [began, lapsing, newest, never] = [1000, 1060, 1080, Infinity];
   ledger.round = lapsing - 15;
   const early = await payTo(first, "shop", of(1));
+  const earlyRound = ledger.round;
   ledger.round = lapsing + 15;
   const late = await payTo(second, "shop", of(1));
   const lateRound = ledger.round;
@@ -125,6 +126,8 @@ test("a date that lags credits no late payment", async (t) => {
     [lagging(3600, never), "unsettled", "lapsed"],
     [lagging(3600, newest), undefined, "lapsed"],
     [lagging(25, never), undefined, "lapsed"],
+    // Right dates, of rounds that came quicker than their length. The early payment is just in time.
+    [(round: number) => trueDate(lapsing - 1) + (round - earlyRound) * 750, undefined, "lapsed"],
     [paused(never), undefined, "unsettled"],
     [paused(newest), undefined, "lapsed"],
   ] as const) {
