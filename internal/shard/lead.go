@@ -36,6 +36,7 @@ func (r *Replica) pulse() {
 		r.env.Send(name, &wire.Probe{Sent: now})
 	}
 	r.noteOutage(now)
+	r.timeStrain(now)
 	condition := r.condition(now)
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), condition, now)
 	r.hindrance = condition.Hindrance()
@@ -91,10 +92,9 @@ func (r *Replica) condition(now time.Duration) lead.Condition {
 	c.Pauses = 8 * r.gauges.Jitter()
 	c.Delay, c.Doubt = c.Delay+c.Pauses, c.Doubt+c.Pauses
 	c.Lost, c.Quiet = r.reach.Gaps()
-	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.term != nil && r.term.admitter.ReviewHealth() == wire.Full && !r.routes.Full() // a new leader would give the seats no room
+	c.Full = r.ownShortage() == wire.OutOfRoom // a new leader would give the followers or the seats no room
 	switch trouble := r.log.Trouble(); {
-	case errors.Is(trouble, shardlog.ErrDiskShort):
-		c.Full = true
+	case errors.Is(trouble, shardlog.ErrDiskShort): // which counts as full
 	case trouble != nil:
 		c.Unable = trouble.Error()
 	case r.succeeded():
@@ -109,6 +109,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 	work := lead.Work{Unfit: !r.log.Fit(), Unready: r.term == nil || r.ledger.Lagging()}
 	work.Surge, work.Excuse = r.gauges.Raised(), r.gauges.Excuse(now) // these hold before its term has begun
 	if r.term != nil {
+		r.term.followers.review(r.env.Roster().Replicas(r.shard), r.env.Name, now)
 		verdict := r.term.admitter.Review()
 		late := r.term.late(verdict.Bottleneck)
 		sameLog := verdict.Bottleneck == flow.LogBehind && !r.log.FollowersCanElect() // any leader would wait for these same replicas
@@ -152,7 +153,7 @@ func (t *term) late(behind flow.Bottleneck) bool {
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	caughtUp := r.caughtUp() && r.ledger.Round()+rounds.MaxLag(r.env.Network) >= r.calendar.Certified()
 	health := r.lead.Health(r.log.Fit(), caughtUp, now)
-	health.Seats = r.seatsInReach()
+	health.Seats, health.Shortage = r.seatsInReach(), r.ownShortage()
 	r.env.Send(leader, health)
 	if !caughtUp || !r.calendar.Current(now) || r.hindrance != "" {
 		return
@@ -203,6 +204,9 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 	case *wire.Health:
 		if from.Shard == r.shard {
 			r.lead.NoteFollower(from.Index, *m, now)
+			if r.term != nil {
+				r.term.followers.note(from.Index, m.Shortage, now)
+			}
 		}
 	case *wire.Disconnected:
 		if from.Role == roster.Aggregator && from.Shard == r.shard {

@@ -98,6 +98,8 @@ type Replica struct {
 	announced  announcement
 	copyBooked time.Duration // the pages that learners have asked for take until then
 
+	strainedSince time.Duration // memory has been short, with nothing in flight; 0 if it is not
+
 	roundsCaughtUp bool // it has stored the committee's newest round at some time since its start
 
 	loading

@@ -20,6 +20,8 @@ type term struct {
 	admitter *admit.Admitter
 	proposer *propose.Proposer
 
+	followers followersRoom
+
 	othersLate     bool     // the sequencer last said that most other shards are
 	sequencerKnows []uint16 // the shards that its roster splits from this one
 }
@@ -38,6 +40,7 @@ func (t *term) tick() {
 
 func (r *Replica) beginTerm() {
 	t := &term{log: r.log, usePass: r.usePass, flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
+	t.followers.began = r.env.Elapsed()
 	t.proposer = propose.Start(r.env, propose.Config{
 		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Routes: r.routes, Wake: r.advance,
 		Trip:     r.gauges.RoundTrip,
@@ -45,7 +48,7 @@ func (r *Replica) beginTerm() {
 	})
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
-		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained,
+		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Shortage: r.shortage,
 		CommitteeUntil: r.committeeUntil, AskCommittee: r.routes.AskExtra, Planned: r.calendar.Planned, Proposed: t.proposer.SendAhead, Marked: t.proposer.Marked,
 		Certified: r.calendar.Certified, Newest: r.rounds.Newest, Witnessed: t.proposer.Witnessed, Deposit: t.proposer.Deposit,
 	})
@@ -67,8 +70,6 @@ func (r *Replica) endTerm() {
 	r.ledger.ForgetProposals()
 	r.env.Log.Info("no longer leading")
 }
-
-func (r *Replica) strained() bool { return r.cfg.Strained != nil && r.cfg.Strained() }
 
 // logHost is the replica as its log sees it.
 type logHost struct{ r *Replica }

@@ -77,7 +77,7 @@ func (e *examination) findRefusals(shard uint16, slowGateway bool) {
 
 func noRoom(leader string) Problem {
 	n, _ := roster.ParseName(leader)
-	cause := fmt.Sprintf("Shard %d is full: its leader, %s, has no room for more leaves.", n.Shard, leader)
+	cause := fmt.Sprintf("Shard %d is full: its leader, %s, or a follower that it needs has no room for more leaves.", n.Shard, leader)
 	return Problem{Kind: ShardFull, Severity: Critical, Nodes: []string{leader}, Cause: cause, Effect: "It takes no spends."}
 }
 

@@ -170,7 +170,19 @@ type Health struct {
 	Pauses time.Duration `cbor:",omitempty"`
 	// QuietGateways is how much of the Cost is for gateways that have been silent only briefly.
 	QuietGateways time.Duration `cbor:",omitempty"`
+	// Shortage is its own. The leader takes no spends that a majority has no room for.
+	Shortage Shortage `cbor:",omitempty"`
 }
+
+// Shortage is how short a replica is of disk or memory. Greater is worse.
+type Shortage uint8
+
+// The shortages.
+const (
+	NoShortage Shortage = iota
+	Strained            // it is close to its memory cap, which may pass with the spends in flight
+	OutOfRoom           // waiting will not end it
+)
 
 // Flooded says that a leader is offered more than it can take. Its followers hear it so that
 // the next leader starts at the rate that the shard has shown.

@@ -70,8 +70,8 @@ type Config struct {
 	AskCommittee   func()
 	// SeatsFull reports whether too few seats have room to keep more spends for the archive.
 	SeatsFull func() bool
-	// Strained reports whether the process is close to its memory cap just now.
-	Strained func() bool
+	// Shortage is the worst among the leader and the followers that it needs for a majority.
+	Shortage func() wire.Shortage
 	// Proposed is given each entry of spends as it is logged. Marked follows its mark.
 	Proposed func(*ledger.Entry)
 	Marked   func()

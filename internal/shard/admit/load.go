@@ -8,16 +8,11 @@ import (
 )
 
 // ReviewHealth returns why the leader logs no spends at all, or zero if it does.
-// Each call also times a shortage of memory, which counts as full once it has lasted.
 func (a *Admitter) ReviewHealth() wire.Reason {
 	if !a.cfg.Log.Witnessed() || a.cfg.Paused() {
 		return wire.NoQuorum
 	}
-	if a.ledger.Room() == 0 || a.cfg.Log.Trouble() != nil || a.cfg.SeatsFull() {
-		return wire.Full
-	}
-	lasting := a.flow.NoteStrain(a.backlog <= 0 && a.cfg.Strained(), a.env.Elapsed())
-	if lasting {
+	if a.ledger.Room() == 0 || a.cfg.Shortage() == wire.OutOfRoom || a.cfg.Log.Trouble() != nil || a.cfg.SeatsFull() {
 		return wire.Full
 	}
 	return 0
@@ -43,7 +38,7 @@ func (a *Admitter) Review() flow.Verdict {
 		load.Uncertified = now - max(a.batches[0].ProposedAt, a.began)
 		load.Inherited = a.batches[0].ProposedAt < a.began
 	}
-	if a.cfg.Strained() {
+	if a.cfg.Shortage() == wire.Strained {
 		load.Memory = 1
 	}
 	a.flow.NoteSilence(now)

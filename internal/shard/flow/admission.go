@@ -62,10 +62,6 @@ const (
 // doubleEvery is how fast the rate climbs once no stage is behind, so that a shard finds its real limit.
 const doubleEvery = 500 * time.Millisecond
 
-// strainPatience is how long memory may stay short with nothing in flight
-// before that counts as full, and no longer as a passing overload.
-const strainPatience = 10 * time.Second
-
 // judge sets the rate from how long a new spend would wait. At the wait that is aimed for,
 // the rate is what the shard usually gets through. It is more below that, and less above.
 //
@@ -194,14 +190,3 @@ func (c *Controller) AtEase() bool { return c.atEase }
 
 // Wait is how long a new spend would queue as of the last Review, beyond what a slow log explains.
 func (c *Controller) Wait() time.Duration { return c.wait }
-
-// NoteStrain takes whether memory is short with nothing in flight, and reports
-// whether that has lasted so long that waiting will not end it.
-func (c *Controller) NoteStrain(strained bool, now time.Duration) (lasting bool) {
-	if !strained {
-		c.strainedSince = 0
-		return false
-	}
-	c.strainedSince = cmp.Or(c.strainedSince, now)
-	return now-c.strainedSince > strainPatience
-}

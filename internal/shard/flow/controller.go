@@ -21,12 +21,11 @@ type Controller struct {
 	window    window
 	schedule  schedule
 
-	atEase        bool          // see AtEase
-	wait          time.Duration // see Wait
-	silentAt      time.Duration // five seats last were
-	behindAt      time.Duration // a stage last was
-	queuedAt      time.Duration // most of a round's usual spends last waited for a step
-	strainedSince time.Duration // memory has been short, with no backlog; 0 if it is not
+	atEase   bool          // see AtEase
+	wait     time.Duration // see Wait
+	silentAt time.Duration // five seats last were
+	behindAt time.Duration // a stage last was
+	queuedAt time.Duration // most of a round's usual spends last waited for a step
 }
 
 // NewController returns the controller of a term that has just begun.

@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// shortages are the ways in which a replica runs out of room. Each takes whether it has.
+var shortages = map[string]func(n *network, name string, short bool){
+	"disk": func(n *network, name string, short bool) {
+		if n.Node(name).Disk.SetFull(false); short {
+			n.Node(name).Disk.SetFree(200 << 20)
+		}
+	},
+	"memory": func(n *network, name string, short bool) {
+		n.replica(name).cfg.Strained = func() bool { return short }
+	},
+}
+
+// staysFull checks that one leader refuses spends as full for a while, and that rounds go on.
+func (n *network) staysFull() {
+	n.t.Helper()
+	leader, round := n.leader(0), n.round
+	for range 15 {
+		n.expectRefusal(wire.Full)
+		n.Run(n.Network.RoundLength)
+	}
+	if n.leader(0) != leader || n.round < round+14 {
+		n.t.Fatalf("the lead went from %s to %q, and the rounds from %d to %d", leader, n.leader(0), round, n.round)
+	}
+}
+
+func TestAShardIsFullUnlessAMajorityHasRoom(t *testing.T) {
+	for resource, set := range shortages {
+		t.Run(resource, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			bound, followers := n.certify(1, 20), roster.Except(n.Roster.Replicas(0), n.leader(0))
+			set(n, followers[0].Name, true)
+			n.Run(12 * time.Second)
+			n.certify(2, 5)
+
+			set(n, followers[1].Name, true)
+			n.Run(12 * time.Second)
+			n.staysFull()
+			n.proves(followers[0].Name, bound)
+
+			set(n, followers[1].Name, false)
+			n.Run(2 * time.Second)
+			n.certify(2, 5)
+
+			n.Node(followers[1].Name).Kill() // so that the full one is needed
+			n.Run(12 * time.Second)
+			n.staysFull()
+		})
+	}
+}
+
+func TestAShardWhoseReplicasAllStayShortOfMemoryIsFull(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(1, 20)
+	for _, node := range n.Roster.Replicas(0) {
+		shortages["memory"](n, node.Name, true)
+	}
+	n.expectRefusal(wire.Overloaded)
+	n.Run(12 * time.Second)
+	n.staysFull()
+}
+
+func TestALeaderTakesNoMoreWhileItsFollowersAreShortOfMemory(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(1, 20)
+	for _, node := range roster.Except(n.Roster.Replicas(0), n.leader(0)) {
+		shortages["memory"](n, node.Name, true)
+	}
+	n.Run(time.Second)
+	n.expectRefusal(wire.Overloaded)
+}
