@@ -204,9 +204,25 @@ func TestANodeIsNotCalledDownBeforeTheGatewayHasCalledIt(t *testing.T) {
 	}
 }
 
+func TestANeededReplicaThatIsLowOnDiskStopsSpendsAndNotRounds(t *testing.T) {
+	w := newWorld(1, 0)
+	w.say("aggregator-0-1", wire.Symptom{Kind: wire.FullDisk})
+	w.kill("aggregator-0-2", wire.KnockRefused)
+	problems := Diagnose(w.Facts).Problems
+	if !slices.ContainsFunc(problems, func(p Problem) bool { return p.Kind == DiskFull }) {
+		t.Fatalf("got %+v", problems)
+	}
+	for _, p := range problems {
+		if p.Severity != Critical || !strings.Contains(p.Effect, "it takes no spends") || strings.Contains(p.Effect, "no round") {
+			t.Errorf("%s is %v: %s", p.Kind, p.Severity, p.Effect)
+		}
+	}
+}
+
 func TestWhatCanBeStopped(t *testing.T) {
 	slow := func(w *world) { w.spoil(wire.SlowPeer, "certifier-[12]", "*") }
 	dead := func(who string) func(*world) { return func(w *world) { w.kill(who, wire.KnockRefused) } }
+	low := func(who string) func(*world) { return func(w *world) { w.say(who, wire.Symptom{Kind: wire.FullDisk}) } }
 	for _, c := range []struct {
 		harm           func(*world)
 		stop, obstacle string
@@ -222,6 +238,10 @@ func TestWhatCanBeStopped(t *testing.T) {
 		{dead("certifier-[12] checker-3-0"), "checker-4-0", ""},
 		{dead("certifier-[12] checker-3-0"), "checker-3-1", "The committee"},
 		{func(w *world) { w.Reports["aggregator-1-1"].Ready = false }, "aggregator-1-0", "Shard 1"},
+		{low("aggregator-1-1"), "aggregator-1-1", ""},
+		{low("aggregator-1-1"), "aggregator-1-0", "Shard 1 would have 1 of 3"},
+		{func(w *world) { low("aggregator-1-1")(w); dead("aggregator-1-2")(w) }, "aggregator-1-1", "Shard 1 would have 1 of 3"},
+		{func(w *world) { low("certifier-0")(w); dead("certifier-[12]")(w) }, "certifier-0", "The committee would have 4 of 7"},
 		{slow, "certifier-1", ""},
 		{slow, "certifier-0", "4 of 7 seats at full speed"},
 	} {

@@ -74,7 +74,7 @@ var kinds = []listing{
 	{NodeCutOff, disabled, "Check its machine's firewall and routes, both ways. If they are sound, restart it."},
 	{MissedSwitch, disabled, "Run `keelstone upgrade status`, and `keelstone upgrade stage` on its folder with the network's program."},
 	{DiskHung, disabled, "Look in the kernel's log. Stop the node, and mend the disk or move the node."},
-	{DiskFull, disabled, "Grow the disk, or delete old backups. Delete nothing under data/."},
+	{DiskFull, unharmed, "Grow the disk, or delete old backups. Delete nothing under data/."}, // it goes on voting: see lowOnDisk
 	{NodeHeld, disabled, "Do as it says. After a full stop, follow docs/tasks/power-cut.md."},
 	{SeatFalse, disabled, "Call its operator. If its key may be stolen, replace the certifier."},
 	{ReplicaFalse, unharmed, "It is broken or in hostile hands. Stop it, keep its folder as evidence, and run `keelstone move --node NODE`."},

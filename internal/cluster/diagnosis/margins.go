@@ -136,6 +136,21 @@ func (e *examination) harmOf(name string) harm {
 	return e.harm[name]
 }
 
+// lowOnDisk reports whether a node is down to its reserve. It still votes and stores rounds,
+// but a shard that needs such a replica takes no spends.
+func (d Diagnosis) lowOnDisk(name string) bool {
+	r := d.reports[name]
+	return r != nil && slices.ContainsFunc(r.Symptoms, func(s wire.Symptom) bool { return s.Kind == wire.FullDisk })
+}
+
+// harmIn returns a node's harm to the work of one sort of group.
+func (e *examination) harmIn(group Group, name string) harm {
+	if group == Shard && e.lowOnDisk(name) {
+		return disabled
+	}
+	return e.harmOf(name)
+}
+
 func (e *examination) committee() Margin {
 	m := Margin{Group: Committee, Needed: proof.Quorum}
 	approved := func(n roster.Node) bool { return e.Reports[n.Name] == nil || e.Reports[n.Name].Duty != wire.Unapproved }
@@ -151,7 +166,7 @@ func (e *examination) countMargins() {
 		for _, n := range nodes {
 			m.members = append(m.members, member{node: n.Name})
 		}
-		return m.counted(e.harmOf)
+		return m.counted(func(name string) harm { return e.harmIn(group, name) })
 	}
 	var born proof.Cut
 	for _, shard := range e.Shards {
@@ -177,7 +192,7 @@ func (e *examination) weigh() {
 			worst := unharmed
 			for _, name := range p.Nodes {
 				if m.includes(name) {
-					worst = max(worst, e.harm[name])
+					worst = max(worst, e.harmIn(m.Group, name))
 				}
 			}
 			switch name, members, _ := m.words(); {

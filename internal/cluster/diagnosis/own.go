@@ -130,7 +130,7 @@ func (e *examination) findUnready() {
 		case stopped || isReplica && !e.led(n.Shard):
 			continue
 		}
-		if e.harm[n.Name] == slowed || linked(n.Name) { // which is why
+		if e.harm[n.Name] == slowed || linked(n.Name) || e.lowOnDisk(n.Name) { // which is why
 			e.harm[n.Name] = disabled
 		} else {
 			e.add(p)

@@ -29,11 +29,13 @@ func (d Diagnosis) CanStop(names []string) (Stop, error) {
 	stop := Stop{Nodes: namesOf(servers, func(n roster.Node) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return named(n, name) })
 	})}
+	// A node that is low on disk votes on, even if it is not ready for spends.
+	lost := func(name string) bool { return d.harm[name] == disabled && !d.lowOnDisk(name) }
 	for _, m := range d.Margins {
-		matters := slices.ContainsFunc(stop.Nodes, func(name string) bool { return m.includes(name) && d.harm[name] != disabled })
+		matters := slices.ContainsFunc(stop.Nodes, func(name string) bool { return m.includes(name) && !lost(name) })
 		after := m.counted(func(name string) harm {
-			// One that has just restarted is no problem yet, but cannot be relied on.
-			if slices.Contains(stop.Nodes, name) || d.reports[name] == nil || !d.reports[name].Ready {
+			// One that has just restarted is no problem yet, but cannot be relied on. Nor can one that is low on disk.
+			if slices.Contains(stop.Nodes, name) || d.reports[name] == nil || !d.reports[name].Ready || d.lowOnDisk(name) {
 				return disabled
 			}
 			return d.harm[name]
