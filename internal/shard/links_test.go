@@ -193,7 +193,19 @@ func TestOneLargeSubtreeIsCopiedManyPagesAtATimeFromAFollower(t *testing.T) {
 // The copy takes so long that many times the log's usual tail is written meanwhile, and that then takes a while to send.
 func TestAReplicaCopiesOnceThoughTheLogMovesOnFarMeanwhile(t *testing.T) {
 	t.Parallel()
+	newNetwork(t, 1).copyOnce(t)
+}
+
+func TestAReplicaCopiesOnceFromPeersWithLittleDisk(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Disk.SetFree(1 << 30)
+	}
+	n.copyOnce(t)
+}
+
+func (n *network) copyOnce(t *testing.T) {
 	bound, name := n.certify(30, 40), n.follower(0)
 	copied := map[uint64]bool{}
 	n.Hook = func(p *simloop.Packet) {

@@ -15,12 +15,12 @@ const (
 	stallAfter = 2 * time.Second        // a sync that takes this long has stalled
 	retryFull  = 250 * time.Millisecond // between tries at a full disk
 	checkFree  = time.Second
-	shortBytes = 2 << 30   // with less free, no tail is kept for peers
+	shortBytes = 2 << 30   // with less free, no tail is kept for peers that only lag
 	leastBytes = 256 << 20 // with less free, new spends should be refused
 	maxHeld    = 1 << 14   // acknowledgements that wait for a sync
 
 	// While a follower copies a tree, and until it has the log after that, the leader keeps far
-	// more: up to half as much as is free. Otherwise each copy could be too old by the time it is done.
+	// more: up to half as much as is free beyond leastBytes. Otherwise each copy could be too old by the time it is done.
 	copyingEntries = 1 << 20
 	copyingTime    = time.Minute // of silence, after which it is given up
 )
@@ -161,7 +161,7 @@ func (l *Log) noRoom(err error, blocking bool) {
 		l.env.Log.Error("the disk is full; the log waits for room", "error", err)
 		d.full = true
 	}
-	d.space = max(d.space, short)
+	d.space, d.free = max(d.space, short), 0
 	l.trim()
 }
 
@@ -193,11 +193,10 @@ func (l *Log) tickDisk() {
 func (l *Log) trim() {
 	upTo, keep := min(l.hostCut.Index, l.commit, l.hold), l.config.TailBytes
 	if l.disk.space != ample {
-		l.wal.Trim(upTo, 0, maxTail)
-		return
+		keep = 0
 	}
 	l.wal.Trim(min(upTo, l.awaitedAfter()), keep, maxTail)
-	l.wal.Trim(upTo, keep+l.disk.free/2, copyingEntries)
+	l.wal.Trim(upTo, keep+max(l.disk.free-leastBytes, 0)/2, copyingEntries)
 }
 
 // awaitedAfter returns the lowest index after which a follower that has had to copy a tree still needs the log.
