@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/ledger"
 )
 
 // shortages are the ways in which a replica runs out of room. Each takes whether it has.
@@ -77,4 +79,70 @@ func TestALeaderTakesNoMoreWhileItsFollowersAreShortOfMemory(t *testing.T) {
 	}
 	n.Run(time.Second)
 	n.expectRefusal(wire.Overloaded)
+}
+
+// leavesOnDisk returns the space that a replica's leaves take.
+func (n *network) leavesOnDisk(name string) (bytes int64) {
+	files := n.Node(name).Disk
+	for _, file := range files.Files() {
+		if strings.HasPrefix(file, ledger.Dir) {
+			bytes += sizeOfFile(files, file) - files.Punched(file)
+		}
+	}
+	return bytes
+}
+
+func TestASplitGivesTheOldShardsDiskBack(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, name := n.certify(10, 300), n.follower(0)
+	before := n.leavesOnDisk(name)
+	n.startSplit()
+	n.until("the space is given back", func() bool { return n.leavesOnDisk(name) < before*2/3 })
+	n.Node(name).Restart()
+	n.proves(name, bound)
+}
+
+func TestASplitWaitsUntilMostNewReplicasHaveRoom(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(2, 30)
+	children := n.startSplit()
+	for _, node := range children[1:] {
+		shortages["disk"](n, node.Name, true)
+	}
+	n.certify(20, 10)
+	if len(n.cut) != 1 {
+		t.Fatal("full replicas were given the range")
+	}
+	shortages["disk"](n, children[1].Name, false)
+	n.until("both shards take spends", func() bool { return len(n.cut) == 2 && n.open() })
+	n.certify(2, 30)
+}
+
+// As when both shards share the disks, which only the split's end can free.
+func TestAFullShardSplitsOntoFullReplicas(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(2, 30)
+	for _, node := range append(n.startSplit(), n.Roster.Replicas(0)...) {
+		shortages["disk"](n, node.Name, true)
+	}
+	n.until("the split is certified", func() bool { return len(n.cut) == 2 })
+}
+
+func TestAReplicaThatIsShortOfDiskGivesBackWhatAnEarlierSplitFreed(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(10, 300)
+	name := n.follower(0)
+	before, node := n.leavesOnDisk(name), n.Node(name)
+	n.startSplit()
+	n.until("the range is dropped", func() bool {
+		_, held := n.replica(name).ledger.Store().Round(splitAt)
+		return !held
+	})
+	node.Restart()
+	n.certify(5, 1)
+	if n.leavesOnDisk(name) < before*2/3 {
+		t.Fatal("the restart came too late")
+	}
+	shortages["disk"](n, name, true)
+	n.until("the space is given back", func() bool { return n.leavesOnDisk(name) < before*2/3 })
 }

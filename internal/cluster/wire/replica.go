@@ -68,6 +68,7 @@ type Buckets struct {
 type SplitProgress struct {
 	Round   uint64 // applied
 	Settled bool   // the round that split the shard is on its disk
+	Full    bool   `cbor:",omitempty"` // it has no room for spends
 }
 
 // Relay carries a message with no bulk from one replica to another, by way of a third.

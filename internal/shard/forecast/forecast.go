@@ -18,9 +18,8 @@ import (
 
 // What growth takes, in bytes, rounded up.
 const (
-	memoryPerLeaf = 4.0 // in the tree
-	storedPerLeaf = 70
-	diskPerLeaf   = storedPerLeaf + 6 // with the outline
+	memoryPerLeaf = 4.0    // in the tree
+	diskPerLeaf   = 70 + 6 // in the store and the outline
 	diskPerRound  = 850
 )
 
@@ -29,11 +28,9 @@ const reviewEvery = time.Second
 
 // Usage is what a replica holds, and has room for.
 type Usage struct {
-	Cut        proof.Cut // of the round that it has applied
-	Leaves     int64     // that it stores
-	TreeBytes  int64     // of memory
-	StoreBytes int64     // of the leaves' file
-	FreeDisk   int64
+	Cut       proof.Cut // of the round that it has applied
+	TreeBytes int64     // of memory
+	FreeDisk  int64
 }
 
 // Config is what a Forecaster needs of its replica.
@@ -117,11 +114,7 @@ func (c Config) daysLeft(u Usage, p pace, self roster.Node, replicas []roster.No
 			machine, histories = machine+share(u.Cut, n.Shard), histories+1
 		}
 	}
-	// The leaves' file keeps what a split has freed, and fills that first.
-	disk := flow.SpareDisk(u.FreeDisk) + max(0, u.StoreBytes-u.Leaves*storedPerLeaf)
-	if flow.SpareDisk(u.FreeDisk) < 0 {
-		disk = 0
-	}
+	disk := flow.SpareDisk(u.FreeDisk)
 	forecast := wire.Forecast{Known: true, MemoryDays: wire.MaxDays, DiskDays: days(disk, p.leaves*machine*diskPerLeaf+p.rounds*histories*diskPerRound)}
 	limit := c.MemoryCap
 	if limit == 0 {

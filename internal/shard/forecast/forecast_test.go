@@ -72,10 +72,9 @@ func TestDaysLeft(t *testing.T) {
 	busy, quiet := pace{4e7, roundsInADay, 24 * time.Hour}, pace{0, roundsInADay, 24 * time.Hour}
 	self := roster.Node{Address: "a.example:7000"}
 	alone, shared := []roster.Node{self, {Shard: 1, Address: "b.example:7000"}}, []roster.Node{self, {Shard: 1, Address: "a.example:7001"}}
-	usage := Usage{Cut: proof.EvenCut(4), Leaves: 1e8, TreeBytes: gb, StoreBytes: 1e8 * storedPerLeaf, FreeDisk: 100*gb + reserved}
-	split, full := usage, usage
-	split.Leaves /= 2
-	full.TreeBytes, full.Leaves, full.FreeDisk = 4*gb, 0, reserved-1
+	usage := Usage{Cut: proof.EvenCut(4), TreeBytes: gb, FreeDisk: 100*gb + reserved}
+	full := usage
+	full.TreeBytes, full.FreeDisk = 4*gb, reserved-1
 	capped := Config{MemoryCap: 3*gb + idle, MachineMemory: 64 * gb}
 	for name, c := range map[string]struct {
 		got          wire.Forecast
@@ -83,7 +82,6 @@ func TestDaysLeft(t *testing.T) {
 	}{
 		"capped":           {capped.daysLeft(usage, busy, self, alone), 2 * gb / memory, 100 * gb / disk},
 		"a shared machine": {Config{MachineMemory: 2 * (5*gb + idle)}.daysLeft(usage, busy, self, shared), 4 * gb / memory, 50 * gb / disk},
-		"after a split":    {capped.daysLeft(split, busy, self, alone), 2 * gb / memory, (100*gb + 5e7*storedPerLeaf) / disk},
 		"idle":             {capped.daysLeft(usage, quiet, self, alone), wire.MaxDays, 100.0 * gb / (roundsInADay * diskPerRound)},
 		"full":             {capped.daysLeft(full, quiet, self, alone), 0, 0},
 	} {

@@ -178,7 +178,8 @@ func (h host) NewTarget() load.Target {
 	l.fetcher = fetch.New(l.env, l.shard, l.ledger, l.fetcher)
 	l.splitter = split.New(l.env, split.Config{
 		Shard: l.shard, Genesis: l.cfg.Genesis, Rounds: l.rounds, Ledger: l.ledger, Fetcher: l.fetcher, Children: l.children,
-		Due: func(wire.Split) {}, SkipTo: l.loader.SkipTo, Unarchived: func(uint64) bool { return l.env.Roster().Archive != "" },
+		Due: func(wire.Split) {}, Full: func() bool { return false },
+		SkipTo: l.loader.SkipTo, Unarchived: func(uint64) bool { return l.env.Roster().Archive != "" },
 	})
 	return load.Target{Ledger: l.ledger, Peers: l.fetcher, Ceded: l.splitter.WantCeded}
 }

@@ -201,7 +201,7 @@ func (l *Ledger) DropRange(span Span) {
 	}
 	l.upkeep.flushing = true
 	l.Run(func() error { return l.store.Drop(slices.Collect(span.Subtrees)...) }, func(err error) {
-		l.upkeep.flushing = false
+		l.upkeep.flushing, l.upkeep.giveBack = false, true
 		l.env.Log.Info("dropped the range that another shard took", "shard", span.Shard, "error", err)
 	})
 }

@@ -31,6 +31,7 @@ func (l *Ledger) MeasureRoom() {
 	if err != nil || l.upkeep.diskFull {
 		free = 0
 	}
+	l.upkeep.giveBack = l.upkeep.giveBack || flow.SpareDisk(free) < 0
 	l.room = flow.RoomFor(l.cfg.MemoryCap, memory, free)
 	if l.tree.Full() {
 		l.room.Backlog = 0

@@ -25,6 +25,7 @@ type upkeep struct {
 	unfolded, unflushed int // rounds
 	folding, flushing   bool
 	diskFull            bool
+	giveBack            bool        // the store is to return its spare space, as a range has gone or the disk is short
 	flushAll            bool        // make everything durable, not just a share
 	keepFlushed         bool        // do so after every round
 	durable             chain.Round // the tree on disk is whole at this round
@@ -102,9 +103,16 @@ func (l *Ledger) flush() {
 		l.store.LimitMemtable(flow.MemtableBytes(l.cfg.MemoryCap, l.tree.MemoryBytes()))
 	}
 	u.flushing = true
+	giveBack, more := u.giveBack, false
+	u.giveBack = false
 	var durable chain.Round
 	l.runAndAdvance(func() (err error) {
 		l.noteOutlineError(l.outline.Write(wasDurable))
+		if giveBack {
+			if more, err = l.store.GiveBack(); err != nil {
+				return err
+			}
+		}
 		if err := write(); err != nil {
 			return err
 		}
@@ -112,6 +120,7 @@ func (l *Ledger) flush() {
 		durable, err = l.ReadDurable(span, placement)
 		return err
 	}, func(err error) bool {
+		u.giveBack = u.giveBack || more
 		u.flushing, u.diskFull = false, errors.Is(err, disk.ErrFull)
 		if u.diskFull || errors.Is(err, history.ErrNotYet) {
 			return false

@@ -7,7 +7,6 @@ func (l *Ledger) Usage() (forecast.Usage, bool) {
 	if !l.Loaded() {
 		return forecast.Usage{}, false
 	}
-	stats := l.store.Stats()
 	free, err := l.env.FS.Free()
-	return forecast.Usage{Cut: l.applied.Cut, Leaves: stats.Leaves, TreeBytes: l.tree.MemoryBytes(), StoreBytes: stats.DiskBytes, FreeDisk: free}, err == nil
+	return forecast.Usage{Cut: l.applied.Cut, TreeBytes: l.tree.MemoryBytes(), FreeDisk: free}, err == nil
 }

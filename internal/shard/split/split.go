@@ -3,7 +3,7 @@
 //
 //  1. The roster names the new shard. Once the splits before it have happened, its
 //     replicas copy their range, and then follow the rounds by fetching their leaves.
-//  2. Once most of them keep up and are known to the seats, the old shard logs
+//  2. Once most of them keep up, have room and are known to the seats, the old shard logs
 //     a split entry, and admits nothing more for that range.
 //  3. The round whose cut passes that entry holds all that was accepted before
 //     it, and names the new shard, whose own log takes over from there.
@@ -32,6 +32,8 @@ type Config struct {
 	Ledger   Ledger
 	Fetcher  *fetch.Fetcher
 	Children *Children
+	// Full reports whether this replica has no room for spends or, if it leads, whether its shard has none.
+	Full func() bool
 	// Due says that it is time for the shard's leader to log a split.
 	Due func(wire.Split)
 	// SkipTo replaces the ledger with a copy at a later round, if that is
@@ -95,7 +97,7 @@ func (s *Splitter) report(split roster.Split) {
 	if s.ledger.Born() && !s.inheritanceIsDurable() {
 		s.ledger.FlushAll()
 	}
-	loop.Broadcast(s.env, s.env.Roster().Replicas(split.Parent), &wire.SplitProgress{Round: s.ledger.Round(), Settled: s.Settled()})
+	loop.Broadcast(s.env, s.env.Roster().Replicas(split.Parent), &wire.SplitProgress{Round: s.ledger.Round(), Settled: s.Settled(), Full: s.cfg.Full()})
 }
 
 // review acts on the reports of a new shard's replicas.
@@ -103,11 +105,13 @@ func (s *Splitter) review(split roster.Split) {
 	children := s.cfg.Children
 	settled := func(p wire.SplitProgress) bool { return p.Settled }
 	lag := rounds.MaxLag(s.env.Network) + uint64(flow.Tick/s.env.Network.RoundLength) // a report is up to a tick old
-	keepingUp := func(p wire.SplitProgress) bool { return p.Round+lag >= s.ledger.Round() }
+	// Full replicas get the range only from a shard that is full too. Its states are frozen
+	// already, and the split frees the other half, or a disk that both shards share.
+	able := func(p wire.SplitProgress) bool { return p.Round+lag >= s.ledger.Round() && (!p.Full || s.cfg.Full()) }
 	switch {
 	case children.most(split.Shard, settled):
 		children.Release(split.Shard)
-	case s.UnderWay(split.Shard) && children.most(split.Shard, keepingUp):
+	case s.UnderWay(split.Shard) && children.most(split.Shard, able):
 		s.cfg.Due(wire.Split{Shard: split.Shard, First: split.First})
 	}
 }

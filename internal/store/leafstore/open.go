@@ -61,6 +61,7 @@ func (s *Store) load() error {
 	}
 	s.space.blockPages, s.journal = m.blockPages, m.journal
 	s.space.used = make([]bool, size/s.space.blockBytes())
+	s.space.holes = make([]bool, len(s.space.used))
 	s.former.bytes = min(s.former.bytes, size)
 	if s.discardOld && s.former.name == "" {
 		s.former = former{fmt.Sprintf(formerName, size), size}

@@ -11,8 +11,15 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// maxGrowth bounds the bytes by which the data file grows at once.
-const maxGrowth = 32 << 20
+const (
+	// maxGrowth bounds the bytes by which the data file grows at once.
+	maxGrowth = 32 << 20
+	// One free block for every keptPerUsed in use is never given back. Merges work in those,
+	// and would otherwise have to take the reserve of a full disk.
+	keptPerUsed = 8
+	// maxPunches bounds the blocks that are given back at once, since leaves wait to be written meanwhile.
+	maxPunches = 128
+)
 
 // space is the data file, as an array of blocks that are each used or free.
 type space struct {
@@ -26,6 +33,8 @@ type space struct {
 	mu     sync.Mutex
 	used   []bool // one for each block in the file
 	lowest int    // no block below this is free
+	backed int    // no block below this is a hole. Any other free one may be, from before a restart
+	holes  []bool // for each block, whether it is known to be one
 }
 
 func (sp *space) blockBytes() int64 { return int64(sp.blockPages) * pageSize }
@@ -36,6 +45,9 @@ func (sp *space) allocate() (uint32, error) {
 	defer sp.mu.Unlock()
 	if i := slices.Index(sp.used[sp.lowest:], false); i >= 0 {
 		sp.lowest += i
+		if err := sp.back(sp.lowest); err != nil {
+			return 0, err
+		}
 	} else {
 		sp.lowest = len(sp.used)
 		if err := sp.grow(); err != nil {
@@ -44,6 +56,18 @@ func (sp *space) allocate() (uint32, error) {
 	}
 	sp.used[sp.lowest] = true
 	return uint32(sp.lowest), nil
+}
+
+// back makes sure that the lowest free block has its space, so that writing it needs no room.
+func (sp *space) back(block int) error {
+	if block < sp.backed {
+		return nil
+	}
+	if err := sp.file.Unpunch(int64(block)*sp.blockBytes(), sp.blockBytes()); err != nil {
+		return err
+	}
+	sp.holes[block], sp.backed = false, block+1
+	return nil
 }
 
 func (sp *space) grow() error {
@@ -59,6 +83,8 @@ func (sp *space) grow() error {
 		return err
 	}
 	sp.used = append(sp.used, make([]bool, blocks)...)
+	sp.backed = len(sp.used) // the others are all used
+	sp.holes = append(sp.holes, make([]bool, blocks)...)
 	return nil
 }
 
@@ -111,8 +137,53 @@ func (sp *space) shrink() error {
 	if keep == len(sp.used) {
 		return nil
 	}
-	sp.used, sp.lowest = sp.used[:keep], min(sp.lowest, keep)
+	sp.used, sp.holes, sp.lowest = sp.used[:keep], sp.holes[:keep], min(sp.lowest, keep)
 	return sp.file.Truncate(int64(keep) * sp.blockBytes())
+}
+
+// giveBack punches holes for some surplus blocks, and reports whether more may be left.
+func (sp *space) giveBack() (more bool, err error) {
+	blocks := sp.surplus()
+	for _, block := range blocks {
+		if err := sp.punch(block); err != nil {
+			return true, err
+		}
+	}
+	return len(blocks) == maxPunches, nil
+}
+
+// surplus lists free blocks that may still have space. It leaves out the lowest, which are the next to be used.
+func (sp *space) surplus() (blocks []int) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	used, free := 0, 0
+	for _, is := range sp.used {
+		if is {
+			used++
+		}
+	}
+	for b := sp.lowest; b < len(sp.used) && len(blocks) < maxPunches; b++ {
+		if sp.used[b] {
+			continue
+		}
+		if free++; free > 1+used/keptPerUsed && !sp.holes[b] {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks
+}
+
+// punch makes a block a hole, if it is still free. It takes the lock for one block only, since readers need that too.
+func (sp *space) punch(block int) error {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if sp.used[block] {
+		return nil
+	}
+	sp.backed = min(sp.backed, block)
+	err := sp.file.Punch(int64(block)*sp.blockBytes(), sp.blockBytes())
+	sp.holes[block] = err == nil
+	return err
 }
 
 func (sp *space) size() int64 {

@@ -169,6 +169,20 @@ func (s *Store) Drop(indexes ...uint8) error {
 	return s.space.shrink()
 }
 
+// GiveBack returns to the file system some of the space that the store can spare, as it
+// can much after a Drop. It reports whether another call may return more.
+func (s *Store) GiveBack() (more bool, err error) {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if s.failed != nil {
+		return false, s.failed
+	}
+	if more, err = s.space.giveBack(); errors.Is(err, disk.ErrFull) { // a file system may need room to record a hole
+		return true, nil
+	}
+	return more, err
+}
+
 // Stats describes a Store. The totals count from Open.
 type Stats struct {
 	Leaves, Partitions      int64

@@ -72,6 +72,11 @@ type File interface {
 	// Preallocate grows the file to at least size bytes, which read as zeros,
 	// and reserves the space for them.
 	Preallocate(size int64) error
+	// Punch gives the space of a range back to the file system, if that can take it. The size stays,
+	// and the range's contents may be lost.
+	Punch(offset, length int64) error
+	// Unpunch reserves space for whatever has been punched of a range, and changes no contents.
+	Unpunch(offset, length int64) error
 	// DropCache asks the kernel to forget the file's synced pages.
 	DropCache()
 	Size() (int64, error)

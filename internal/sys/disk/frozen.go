@@ -71,6 +71,8 @@ func (frozenFile) ReadAhead([]Read)                   {}
 func (frozenFile) WriteAt([]byte, int64) (int, error) { return 0, errFrozen }
 func (frozenFile) Truncate(int64) error               { return errFrozen }
 func (frozenFile) Preallocate(int64) error            { return errFrozen }
+func (frozenFile) Punch(int64, int64) error           { return errFrozen }
+func (frozenFile) Unpunch(int64, int64) error         { return errFrozen }
 func (frozenFile) Sync() error                        { return nil }
 func (frozenFile) DropCache()                         {}
 

@@ -95,6 +95,14 @@ func (f *guardedFile) Sync() error                  { return syncError(f.File.Sy
 func (f *guardedFile) Truncate(size int64) error    { return quotaAsFull(f.File.Truncate(size)) }
 func (f *guardedFile) Preallocate(size int64) error { return quotaAsFull(f.File.Preallocate(size)) }
 
+func (f *guardedFile) Punch(offset, length int64) error {
+	return quotaAsFull(f.File.Punch(offset, length))
+}
+
+func (f *guardedFile) Unpunch(offset, length int64) error {
+	return quotaAsFull(f.File.Unpunch(offset, length))
+}
+
 func blockOf(offset int64) int64 { return offset / Align * Align }
 
 func (f *guardedFile) ReadAt(p []byte, offset int64) (int, error) {

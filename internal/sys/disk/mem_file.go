@@ -19,6 +19,7 @@ type inode struct {
 	spare      [][]byte       // pages that a sync has replaced, whose memory the next writes take
 	bad        []int64        // the offsets of sectors that cannot be read
 	rewritten  map[int64]bool // pages written since FailReads, which the kernel or the drive has at hand
+	punched    map[int64]bool // pages whose space was given back
 }
 
 // hasBad reports whether a sector from start up to end cannot be read.
@@ -216,6 +217,46 @@ func (f *memFile) Preallocate(size int64) error {
 		f.node.size = max(f.node.size, size)
 		return nil
 	})
+}
+
+func (f *memFile) Punch(offset, length int64) error {
+	return f.do(OpResize, func() error {
+		if f.node.punched == nil {
+			f.node.punched = map[int64]bool{}
+		}
+		zeros := make([]byte, pageSize)
+		for page := (offset + pageSize - 1) / pageSize; page < min(offset+length, f.node.size)/pageSize; page++ {
+			f.node.write(zeros, page*pageSize)
+			f.node.punched[page] = true
+		}
+		return nil
+	})
+}
+
+// Unpunch changes nothing in a file that has no holes, and so meets no fault there.
+func (f *memFile) Unpunch(offset, length int64) error {
+	f.fs.mu.Lock()
+	whole := len(f.node.punched) == 0
+	f.fs.mu.Unlock()
+	if whole {
+		return nil
+	}
+	return f.do(OpResize, func() error {
+		for page := offset / pageSize; page*pageSize < offset+length; page++ {
+			if f.node.punched[page] && f.fs.free == 0 {
+				return ErrFull
+			}
+			delete(f.node.punched, page)
+		}
+		return nil
+	})
+}
+
+// Punched returns how many of a file's bytes have been given back.
+func (m *Mem) Punched(name string) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int64(len(m.files[name].punched)) * pageSize
 }
 
 func (f *memFile) DropCache() {}

@@ -112,6 +112,21 @@ func (f osFile) Preallocate(size int64) error {
 	return err
 }
 
+func (f osFile) Punch(offset, length int64) error {
+	return ifSupported(control(f.File, "punch", func(fd int) error { return punch(fd, offset, length) }))
+}
+
+func (f osFile) Unpunch(offset, length int64) error {
+	return ifSupported(control(f.File, "unpunch", func(fd int) error { return unpunch(fd, offset, length) }))
+}
+
+func ifSupported(err error) error {
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
 // DropCache is advice, so a refusal is not an error.
 func (f osFile) DropCache() { _ = control(f.File, "drop cache", dropCache) }
 

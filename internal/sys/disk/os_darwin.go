@@ -17,6 +17,10 @@ func allocate(fd int, from, to int64) error {
 	return unix.Ftruncate(fd, to)
 }
 
+// punch and unpunch do nothing: macOS could not reserve a hole's space again.
+func punch(int, int64, int64) error   { return nil }
+func unpunch(int, int64, int64) error { return nil }
+
 // dropCache does nothing: macOS has no call for it.
 func dropCache(int) error { return nil }
 

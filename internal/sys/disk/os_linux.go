@@ -11,6 +11,14 @@ func syncData(f *os.File) error { return control(f, "sync", unix.Fdatasync) }
 
 func allocate(fd int, from, to int64) error { return unix.Fallocate(fd, 0, from, to-from) }
 
+func punch(fd int, offset, length int64) error {
+	return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func unpunch(fd int, offset, length int64) error {
+	return unix.Fallocate(fd, unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
 func dropCache(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }
 
 func bypassCache(fd int) error {

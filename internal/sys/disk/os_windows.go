@@ -23,6 +23,8 @@ func syncDir(dir string) error {
 
 func keepOwner(*os.File, string)       {}
 func allocate(int, int64, int64) error { return errors.ErrUnsupported }
+func punch(int, int64, int64) error    { return nil }
+func unpunch(int, int64, int64) error  { return nil }
 func dropCache(int) error              { return nil }
 func bypassCache(int) error            { return errors.ErrUnsupported }
 func (osFile) ReadAhead([]Read)        {}
