@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/signer"
 	"keelstone.example/keelstone/internal/crypto/keyagent"
 	"keelstone.example/keelstone/internal/crypto/signing"
+	"keelstone.example/keelstone/internal/ops/upgrade/keeper"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -25,6 +27,15 @@ type nodeKey struct {
 
 // awaitKey reads the key. It waits for one in an agent, which may start later than the node, or need its PIN.
 func (n *node) awaitKey(ctx context.Context) (key nodeKey, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	var depositing sync.WaitGroup
+	depositing.Go(func() { // an agent may wait for a person, which is no hang of this program's
+		for range loop.Ticks(ctx, keeper.DepositEvery) {
+			n.keeper.Deposit(n.noteBeforeStart())
+		}
+	})
+	defer depositing.Wait()
+	defer stop()
 	for said := ""; ; {
 		if key.Signer, err = n.folder.Signer(); err != nil {
 			return key, err

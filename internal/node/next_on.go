@@ -3,6 +3,7 @@
 package node
 
 import (
+	"syscall"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -19,9 +20,12 @@ func (n *node) asNextRelease(env *loop.Env) {
 	loop.Every(env, lookForBugsEvery, func() { n.hangWhile("stall") })
 }
 
-// withNextReleasesBugs lets a node of any role hang before it listens, or crash.
+// withNextReleasesBugs lets a node of any role hang or be killed before it listens, or crash.
 func (n *node) withNextReleasesBugs() {
 	n.hangWhile("hang")
+	if config.Exists(n.folder.Path("kill")) {
+		_ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL) // as the kernel does at a memory cap
+	}
 	go func() {
 		for range time.Tick(lookForBugsEvery) {
 			if config.Exists(n.folder.Path("crash")) {

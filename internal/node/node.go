@@ -141,9 +141,10 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
 	defer data.Close()
+	n.askForTheWayBack(ctx)
 	next, err := upgrade.AtStart(n.folder, n.keeper)
 	if next != "" {
-		return departure{leaving(next), n.note()}
+		return departure{leaving(next), n.noteBeforeStart()}
 	}
 	if err == nil {
 		err = n.raiseFormat()

@@ -58,6 +58,12 @@ func (n *node) inheritedNote() (got note) {
 	return got
 }
 
+// noteBeforeStart passes on the predecessor's note, as this program has yet to touch the data.
+func (n *node) noteBeforeStart() json.RawMessage {
+	data, _ := json.Marshal(n.inheritedNote()) // it is plain data
+	return data
+}
+
 // standBy is what a process does while another is still the node. It only reads.
 func (n *node) standBy(ctx context.Context, dir string, o Options, ready func()) error {
 	f, err := config.Load(dir)

@@ -50,7 +50,7 @@ func (n *network) awaitLogged(words string, times int, nodes ...*testnet.Node) {
 
 func TestEveryFaultOfANewProgramIsUndoneByOneCommand(t *testing.T) {
 	everyFault(t)
-	for _, fault := range []string{"crash gateway", "crash ", "hang gateway", "hang aggregator", "hang certifier", "hang ", "stall aggregator", "stall certifier"} {
+	for _, fault := range []string{"crash gateway", "crash ", "kill gateway", "kill certifier", "kill ", "hang gateway", "hang aggregator", "hang certifier", "hang ", "stall aggregator", "stall certifier"} {
 		t.Run(fault, func(t *testing.T) {
 			n, next := startToUpgrade(t, "--gateways", "2")
 			bug, role, _ := strings.Cut(fault, " ")

@@ -39,6 +39,9 @@ func (r Release) IsZero() bool { return r.Program == Program{} }
 // OnTrial reports whether the network has switched to a new program, and has neither finished nor gone back.
 func (r Release) OnTrial() bool { return r.Unfinished && !slices.Contains(r.Former, r.Program) }
 
+// WentBack reports whether the network has returned to the program from before an upgrade, and has not finished on it.
+func (r Release) WentBack() bool { return r.Unfinished && !r.OnTrial() }
+
 // Admits reports whether a node may run a program. Between upgrades that is any one
 // that works with the others, so that a node can take a small fix by itself.
 func (r Release) Admits(p Program) bool {

@@ -74,7 +74,7 @@ func AtStart(folder *config.Folder, k *keeper.Node) (path string, err error) {
 	if k.Failed != "" && !mayGoBack {
 		return "", fmt.Errorf("its program ended with %s", k.Failed)
 	}
-	if k.Kept() || r.Admits(Own()) {
+	if k.Kept() && !r.WentBack() || r.Admits(Own()) {
 		return "", nil
 	}
 	if path, err = find(folder, r.Program); err != nil {

@@ -122,11 +122,25 @@ func (how Options) judgePrepared(nodes *roster.Roster, a Answers) (awaited strin
 	if lacks != nil {
 		lacks = []string{"all seven seats, or --without " + strings.Join(lacks, ",")}
 	}
-	lacks = append(lacks, lackingMajorities(nodes, a, able)...)
+	// The way back is for nodes that the new program has brought down, so it cannot wait for them. It only keeps
+	// a group that still serves from being stopped, and waits for those that would otherwise have to start cold.
+	needed, awaitable := able, counted(nodes.Servers())
+	if how.Back {
+		needed = func(group []roster.Node) []roster.Node {
+			if !most(a.such(counted(group), ready), group) {
+				return group
+			}
+			return able(group)
+		}
+		awaitable = slices.DeleteFunc(awaitable, func(n roster.Node) bool {
+			return (n.Role.HoldsShard() || n.Role == roster.Gateway) && (a[n.Name] == nil || !a[n.Name].Ready)
+		})
+	}
+	lacks = append(lacks, lackingMajorities(nodes, a, needed)...)
 	if lacks != nil {
 		return "", fmt.Errorf("%w. It needs %s\n%s", errUnprepared, strings.Join(lacks, "; "), strings.Join(a.obstacles(nodes), "\n"))
 	}
-	if loading := a.such(counted(nodes.Servers()), func(a *upgrade.Answer) bool { return !a.Prepared && a.Problem == "" }); len(loading) > 0 {
+	if loading := a.such(awaitable, func(a *upgrade.Answer) bool { return !a.Prepared && a.Problem == "" }); len(loading) > 0 {
 		return fmt.Sprintf("%d nodes to load the program, such as %s", len(loading), loading[0].Name), nil
 	}
 	return "", nil

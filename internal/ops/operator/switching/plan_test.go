@@ -128,3 +128,25 @@ func TestASeatOnDoubtfulDataCountsAsAbsentWhileRoundsRun(t *testing.T) {
 		t.Errorf("it bars the way back from a program that certifies nothing: %q, %v", awaited, err)
 	}
 }
+
+func TestTheWayBackWaitsOnlyForGroupsThatStillServe(t *testing.T) {
+	unready, unstaged := &upgrade.Answer{}, &upgrade.Answer{Ready: true, Problem: "it is not staged"}
+	for name, c := range map[string]struct {
+		replicas       *upgrade.Answer // all those of shard 0
+		without, needs string
+	}{
+		"they are down":               {nil, "", ""},
+		"they never finish a start":   {unready, "", ""},
+		"they serve, and would stop":  {unstaged, "", "most replicas of shard 0"},
+		"the operator lets them stop": {unstaged, "aggregator-0-0 aggregator-0-1", ""},
+	} {
+		a := allPrepared()
+		for _, n := range nodes.Replicas(0) {
+			a[n.Name] = c.replicas
+		}
+		awaited, err := Options{Back: true, Without: strings.Fields(c.without)}.judgePrepared(nodes, a)
+		if awaited != "" || (err == nil) != (c.needs == "") || err != nil && !strings.Contains(err.Error(), c.needs) {
+			t.Errorf("%s: waits for %q, and says %v", name, awaited, err)
+		}
+	}
+}

@@ -88,6 +88,7 @@ func enact(ctx context.Context, o *operator.Operator, how Options, plan planner)
 		if notRunning(o.Roster, now, a) == "" {
 			patience = absentGet
 		}
+		how.Back = next.WentBack() // as --to can name that program too
 		if a, err = prepare(ctx, o, how, next, a, patience); err != nil {
 			_ = o.Withdraw(ctx, operator.UpgradeRequest) // a seat may still have a killed switch's request; the next command tries again
 			return Result{}, err

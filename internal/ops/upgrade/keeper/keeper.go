@@ -61,7 +61,7 @@ func Run(ctx context.Context) (int, error) {
 			return 0, err
 		case k.watchdog.bit() && ctx.Err() == nil:
 			next, failed = previous, k.watchdog.relent()
-		case crashed(exit) && failed == "" && ctx.Err() == nil:
+		case crashed(exit, k.watchdog.trial) && failed == "" && ctx.Err() == nil:
 			next, failed = previous, exit.String()
 		default:
 			return exitLike(exit), nil
@@ -161,10 +161,13 @@ func (k *keeper) obey(m message) {
 }
 
 // crashed is false for a node that was stopped or killed, which stays down as it would with no keeper.
-func crashed(exit *os.ProcessState) bool {
-	status := exit.Sys().(syscall.WaitStatus)
-	if signal := status.Signal(); signal == syscall.SIGKILL || signal == syscall.SIGTERM || signal == syscall.SIGINT {
+// But a program on trial that is killed has crashed, as that is how the kernel ends one that takes too much memory.
+func crashed(exit *os.ProcessState, trial bool) bool {
+	switch exit.Sys().(syscall.WaitStatus).Signal() {
+	case syscall.SIGTERM, syscall.SIGINT:
 		return false
+	case syscall.SIGKILL:
+		return trial
 	}
 	return !exit.Success()
 }

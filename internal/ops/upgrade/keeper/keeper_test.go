@@ -23,3 +23,25 @@ func TestAFileCannotPassForAPredecessor(t *testing.T) {
 		t.Fatalf("the node started, with the note %s", n.Note)
 	}
 }
+
+// A removed node has no note to give, and must not be ended for its silence.
+func TestADepositWithNoNoteIsASignOfLife(t *testing.T) {
+	near, file, err := newPair()
+	if err != nil {
+		t.Fatal(err)
+	}
+	far, err := newLink(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	(&Node{keeper: near}).Deposit(nil)
+	near.Close()
+	k := keeper{watchdog: watchdog{trial: true, silence: 1, patience: firstPatience}}
+	for m := range far.messages {
+		k.obey(m)
+	}
+	if k.watchdog.silence != 0 {
+		t.Error("the keeper did not hear it")
+	}
+}

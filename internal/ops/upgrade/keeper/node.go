@@ -18,6 +18,8 @@ type Node struct {
 	Note json.RawMessage
 	// Failed says how its predecessor ended, if that crashed.
 	Failed string
+	// WasSpare says that it was started ahead of a switch, and has taken over from a program that was running.
+	WasSpare bool
 	// Sockets are those that its predecessor held.
 	Sockets map[string]*os.File
 
@@ -57,6 +59,7 @@ func (n *Node) listen(waiting context.Context, started, stop func()) {
 	inherited := false
 	for m := range n.keeper.messages {
 		if !inherited && (m.Start || m.StartAfter != 0) {
+			n.WasSpare = m.StartAfter != 0
 			if inherited, n.Failed, n.Sockets = true, m.Failed, m.files; m.Note != nil {
 				n.Note = *m.Note
 			}
@@ -105,7 +108,12 @@ func (n *Node) FreeAtLeave(ports ...net.Listener) { n.ports.Store(&ports) }
 func (n *Node) SetTrial(trial bool) { n.trial.Store(trial) }
 
 // Deposit gives the keeper a note for whoever follows a crash. It is also the node's sign of life, which is due each DepositEvery.
-func (n *Node) Deposit(note json.RawMessage) { n.tell(message{Note: &note, Trial: n.trial.Load()}) }
+func (n *Node) Deposit(note json.RawMessage) {
+	if len(note) == 0 {
+		note = json.RawMessage("{}") // a keeper takes null for no deposit
+	}
+	n.tell(message{Note: &note, Trial: n.trial.Load()})
+}
 
 // Prepare starts a spare of the program at path, in place of any other. An empty path starts none.
 func (n *Node) Prepare(path string) {
