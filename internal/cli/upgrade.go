@@ -44,6 +44,7 @@ Staging is your consent: a node runs no program that you have not staged or inst
 			if err != nil {
 				return err
 			}
+			folders, keyless := upgrade.Consenting(folders)
 			file := cmd.InOrStdin()
 			if path != "-" {
 				opened, err := os.Open(path)
@@ -61,8 +62,11 @@ Staging is your consent: a node runs no program that you have not staged or inst
 			for _, f := range folders {
 				names = append(names, f.Name)
 			}
-			return emit(cmd, map[string]any{"program": program, "sha256": hash, "nodes": names},
-				fmt.Sprintf("staged %v for %s\nsha256 %s", program, strings.Join(names, ", "), hash))
+			text := fmt.Sprintf("staged %v for %s\nsha256 %s", program, strings.Join(names, ", "), hash)
+			for _, name := range keyless {
+				text += fmt.Sprintf("\n%s is left out, as it has no key: if you bring it one, run this again", name)
+			}
+			return emit(cmd, map[string]any{"program": program, "sha256": hash, "nodes": names, "keyless": keyless}, text)
 		},
 	}
 	cmd.Flags().StringVar(&path, "program", "", "the new keelstone `file`, or - for standard input")

@@ -55,7 +55,7 @@ func checkData(f *config.Folder) error {
 
 // raiseFormat migrates the data, if it is from an earlier release or an upgrade has been finished.
 func (n *node) raiseFormat() error {
-	data, release := disk.OS(n.folder.Path(config.DataDir)), n.folder.Roster.Release
+	data, release := disk.OS(n.folder.Path(config.DataDir)), upgrade.ForNode(n.folder, n.folder.Roster.Release)
 	stored, _ := formats.Of(data) // Raise reports it
 	n.format = max(stored, upgrade.FormatFor(release))
 	switch err := formats.Raise(data, n.format); {

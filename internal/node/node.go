@@ -142,7 +142,7 @@ func (n *node) runFolder(ctx context.Context, dir string, o Options) (err error)
 	}
 	defer data.Close()
 	n.askForTheWayBack(ctx)
-	next, err := upgrade.AtStart(n.folder, n.keeper)
+	next, err := upgrade.AtStart(n.folder, n.keeper, n.log)
 	if next != "" {
 		return departure{leaving(next), n.noteBeforeStart()}
 	}

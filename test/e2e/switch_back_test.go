@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -88,4 +89,73 @@ func TestWaitingForAnAgentIsNoHangOfTheNewProgram(t *testing.T) {
 	time.Sleep(10 * time.Second) // longer than a program on trial may be silent
 	n.must(agent.Add(sshagent.AddedKey{PrivateKey: key}))
 	n.wantRunning(release, seat)
+}
+
+// buildAs builds this source under a release's name.
+func buildAs(t *testing.T, name string) string {
+	path := filepath.Join(t.TempDir(), name)
+	flags := "-X keelstone.example/keelstone/internal/sys/release.version=" + name
+	if out, err := exec.Command("go", "build", "-tags", "faults", "-ldflags", flags, "-o", path, "../../cmd/keelstone").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return path
+}
+
+// All three programs have one protocol, so only the nodes can tell the fix from the one that the network leaves.
+func TestGoingBackReturnsEachNodeToItsFixAndLetsItTakeOne(t *testing.T) {
+	fix, trial := buildAs(t, "fix"), buildAs(t, "trial")
+	n := startWith(t, "--round", "500ms")
+	replicas, gateway := n.Nodes("aggregator"), n.Nodes("gateway-0")[0]
+	wantRuns := func(name string, nodes ...*testnet.Node) {
+		t.Helper()
+		n.AwaitReady(nodes...)
+		for _, node := range nodes {
+			var said map[string]any
+			n.Await(node.Name+" to answer", func() bool {
+				said, _ = n.upgrade(exitDone, "status").keys["nodes"].(map[string]any)[node.Name].(map[string]any)
+				return said != nil
+			})
+			if runs := said["runs"].(map[string]any)["name"].(string); !strings.HasPrefix(runs, name+" ") {
+				t.Fatalf("%s runs %s, want %s", node.Name, runs, name)
+			}
+		}
+	}
+	install := func(program string, node *testnet.Node) {
+		node.Stop()
+		n.Binary = program
+		node.Start()
+		n.Binary = binary
+		n.AwaitReady(node)
+	}
+	for _, replica := range replicas {
+		install(fix, replica)
+	}
+	n.stage(trial, n.Nodes("")...)
+	n.wantRunning(n.upgrade(exitDone, "switch"), n.Nodes("")...)
+	n.wantRunning(n.upgrade(exitDone, "switch", "--back").is("missing", "[]"), append(n.Nodes("certifier"), gateway)...)
+	wantRuns("fix", replicas...)
+
+	install(fix, gateway)
+	install(trial, replicas[0]) // too early, and it must not pass for a fix
+	wantRuns("fix", gateway, replicas[0])
+	n.spend(exitDone, 0, "bob")
+
+	n.wantRunning(n.upgrade(exitDone, "switch"), n.Nodes("")...)
+	n.upgrade(exitDone, "finish")
+	n.Await("the fix to be withdrawn", func() bool {
+		left, _ := filepath.Glob(filepath.Join(gateway.Dir, "programs", "fix_*"))
+		return left == nil
+	})
+}
+
+// A machine that has lost its disk writes its old nodes' folders again, with no keys.
+func TestAMachineIsStagedBesideANodeWithNoKey(t *testing.T) {
+	n := startWith(t, "--spares", "1")
+	machine := n.Nodes("machine-spare-0")[0]
+	n.ask(exitDone, "gateway", "add", "--dir", n.Folder(), "--host", "spare-0", "--timeout", "2m")
+	machine.Stop()
+	lost := filepath.Join(machine.Dir, "gateway-1")
+	n.must(os.Remove(filepath.Join(lost, config.KeyFile)))
+	n.ask(exitError, append(n.stageCommand(binary), lost)...).fails("has no key")
+	n.ask(exitDone, append(n.stageCommand(binary), machine.Dir)...).is("nodes", "["+machine.Name+"]", "keyless", "[gateway-1]")
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/upgrade/keeper"
 	"keelstone.example/keelstone/internal/sys/sudo"
 )
@@ -24,10 +25,10 @@ func TestASpareLastsOnlyAsLongAsItsConsent(t *testing.T) {
 	}
 	defer node.Prepare("")
 	var log strings.Builder
-	f := NewFollower(Config{Folder: folder, Keeper: node, Log: slog.New(slog.NewTextHandler(&log, nil))})
+	f := NewFollower(Config{Folder: folder, Keeper: node, Log: slog.New(slog.NewTextHandler(&log, nil)), Release: func() roster.Release { return roster.Release{} }})
 	wantStarts := func(want int) {
 		t.Helper()
-		if state := f.prepare(p); state.Problem != "" || strings.Count(log.String(), "starting") != want {
+		if state := f.prepare(roster.Release{}, p); state.Problem != "" || strings.Count(log.String(), "starting") != want {
 			t.Errorf("want %d starts, and the spare is %+v after:\n%s", want, state, &log)
 		}
 	}
@@ -40,7 +41,7 @@ func TestASpareLastsOnlyAsLongAsItsConsent(t *testing.T) {
 	if err := os.RemoveAll(dirOf(folder, p)); err != nil {
 		t.Fatal(err)
 	}
-	if state := f.prepare(p); state.Problem != errNotStaged.Error() || f.HasSpare() {
+	if state := f.prepare(roster.Release{}, p); state.Problem != errNotStaged.Error() || f.HasSpare() {
 		t.Errorf("consent is withdrawn, and the spare is %+v", state)
 	}
 }

@@ -41,6 +41,7 @@ type Config struct {
 type Follower struct {
 	Config
 	crashedUnder roster.Release // if the keeper says that the node's predecessor did
+	settled      bool           // the program has run outside a trial, so it is the node's way back from one
 	need         atomic.Pointer[string]
 	served       atomic.Bool
 
@@ -60,15 +61,24 @@ type spare struct {
 // NewFollower returns one that has not begun to follow.
 func NewFollower(cfg Config) *Follower {
 	f := &Follower{Config: cfg}
-	if f.need.Store(new("")); cfg.Keeper.Failed != "" && !cfg.Release().Admits(Own()) {
-		f.crashedUnder = cfg.Release()
+	f.Release = func() roster.Release { return ForNode(cfg.Folder, cfg.Release()) }
+	r := f.Release()
+	f.settled = !r.OnTrial() && r.Admits(Own())
+	if f.need.Store(new("")); cfg.Keeper.Failed != "" && !r.Admits(Own()) {
+		f.crashedUnder = r
 	}
 	return f
 }
 
 // AtStart returns the path of the program to which a node must leave before it opens its data, if there is one.
-func AtStart(folder *config.Folder, k *keeper.Node) (path string, err error) {
+func AtStart(folder *config.Folder, k *keeper.Node, log *slog.Logger) (path string, err error) {
 	r := folder.Roster.Release
+	if !k.Kept() && (installedAsFix(folder, r) || r.OnTrial() && r.Program != Own() && !hasWayBack(folder, r)) {
+		if err := noteOwnAsFix(folder, r); err != nil {
+			log.Warn("cannot note that the installed program is a fix", "error", err)
+		}
+	}
+	r = ForNode(folder, r)
 	k.SetTrial(runsTrial(r))
 	mayGoBack := r.OnTrial() || r.Unfinished && r.Admits(Own())
 	if k.Failed != "" && !mayGoBack {
@@ -80,14 +90,24 @@ func AtStart(folder *config.Folder, k *keeper.Node) (path string, err error) {
 	if path, err = find(folder, r.Program); err != nil {
 		return "", nil //nolint:nilerr // it runs as it is, and says what it needs
 	}
-	if r.Unfinished {
+	if r.Unfinished && !mayFix(Own(), r) || r.OnTrial() && !hasWayBack(folder, r) { // a later fix stays unstaged, and so is known for one
 		_ = stageOwn(folder) // if that fails, `upgrade switch --back` names this node
 	}
+	log.Info("leaving to the program that the network runs", "from", Own().String(), "to", r.Program.String())
 	k.SetTrial(r.OnTrial())
 	return path, nil
 }
 
 func runsTrial(r roster.Release) bool { return r.OnTrial() && r.Program == Own() }
+
+// hasWayBack reports whether the node has kept a program to which it can return from a trial.
+func hasWayBack(folder *config.Folder, r roster.Release) bool {
+	fix := readFix(folder)
+	if fix.For != formerOf(r) {
+		fix.Program = formerOf(r)
+	}
+	return config.Exists(dirOf(folder, fix.Program))
+}
 
 // stageOwn keeps the way back. The node's operator has consented to this program by running it.
 func stageOwn(folder *config.Folder) error {
@@ -104,8 +124,8 @@ func stageOwn(folder *config.Folder) error {
 	return nil
 }
 
-// prepare has a spare of a program be ready, and says how it stands. A spare ends with the consent that it was started under.
-func (f *Follower) prepare(p roster.Program) keeper.Spare {
+// prepare has a spare of a program be ready for a release, and says how it stands. A spare ends with the consent that it was started under.
+func (f *Follower) prepare(r roster.Release, p roster.Program) keeper.Spare {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := &f.spare
@@ -113,6 +133,9 @@ func (f *Follower) prepare(p roster.Program) keeper.Spare {
 		*s = spare{program: p}
 		if s.err = errNotStaged; p == Own() || config.Exists(dirOf(f.Folder, p)) {
 			s.err = stageOwn(f.Folder)
+		}
+		if s.err == nil && f.settled && r.OnTrial() {
+			s.err = noteOwnAsFix(f.Folder, r)
 		}
 		if s.consent = rawConsent(f.Folder, p); s.err == nil {
 			s.path, s.err = find(f.Folder, p)
@@ -158,16 +181,16 @@ func (f *Follower) crashed(r roster.Release) string {
 // Answer answers the network's operator, except for Ready.
 func (f *Follower) Answer(q Question) Answer {
 	a := Answer{Runs: Own(), Format: f.Format, Crashed: f.crashed(f.Release()), Prepared: !q.Prepare.IsZero()}
-	if p, must := wanted(q.Prepare, f.Format); must {
+	if p, must := wanted(ForNode(f.Folder, q.Prepare), f.Format); must {
 		prepared := make(chan keeper.Spare, 1)
-		go func() { prepared <- f.prepare(p) }()
+		go func() { prepared <- f.prepare(q.Prepare, p) }()
 		select {
 		case state := <-prepared:
 			a.Prepared, a.Problem = state.Ready, state.Problem
 		case <-time.After(answerWithin):
 		}
 	}
-	a.Staged, a.Round = Staged(f.Folder), f.Round()
+	a.Staged, a.Fix, a.Round = Staged(f.Folder), readFix(f.Folder), f.Round()
 	return a
 }
 
@@ -229,7 +252,7 @@ func (f *Follower) getReady(r roster.Release, p roster.Program, due bool) (path,
 	if how := f.crashed(r); how != "" && !due {
 		return "", fmt.Sprintf("%v crashed here (%s), so this node runs %v: if other nodes say so too, run `keelstone upgrade switch --back`", p, how, Own())
 	}
-	state := f.prepare(p)
+	state := f.prepare(r, p)
 	if state.Problem != "" {
 		return "", fmt.Sprintf("the network has switched to %v, which this node cannot start (%s): install it and restart the node, or run `%s`",
 			p, state.Problem, StageCommand(f.Folder.Dir))

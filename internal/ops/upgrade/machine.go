@@ -3,6 +3,9 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -28,10 +31,26 @@ func Inherit(machine, node *config.Folder) error {
 	return err
 }
 
+// Consenting leaves out, and names, the nodes that have no key and whose joined machine is among the folders, as after
+// a lost disk. They can neither consent nor run, and the machine needs the program before it can take their successors.
+func Consenting(folders []*config.Folder) (able []*config.Folder, keyless []string) {
+	keyless = []string{}
+	for _, f := range folders {
+		parent := filepath.Dir(filepath.Clean(f.Dir))
+		withMachine := config.IsMachine(parent) && slices.ContainsFunc(folders, func(m *config.Folder) bool { return filepath.Clean(m.Dir) == parent })
+		if _, err := os.Lstat(f.Path(config.KeyFile)); errors.Is(err, fs.ErrNotExist) && withMachine {
+			keyless = append(keyless, f.Name)
+		} else {
+			able = append(able, f)
+		}
+	}
+	return able, keyless
+}
+
 // MachineNeed says what a machine's new nodes would lack to run the roster's program, if anything.
 func MachineNeed(machine *config.Folder) string {
 	r := machine.Roster.Release
-	if r.Admits(Own()) || slices.ContainsFunc(Staged(machine), func(p roster.Program) bool { return p == r.Program }) {
+	if r.Admits(Own()) || installedAsFix(machine, r) || slices.ContainsFunc(Staged(machine), func(p roster.Program) bool { return p == r.Program }) {
 		return ""
 	}
 	return fmt.Sprintf("the network runs %v, so it takes no new node until you run `%s`, or install that and restart its service", r.Program, StageCommand(machine.Dir))

@@ -34,6 +34,8 @@ type Answer struct {
 	Round  uint64           `json:"round"`
 	Roster uint64           `json:"roster"` // its version
 	Ready  bool             `json:"ready"`
+	// Fix is the program to which the node returns, if the network goes back to Fix.For.
+	Fix Fix `json:"fix,omitzero"`
 	// Doubtful says that a certifier has no rollback.Continuity to pass on. One on restored data has none until it is intact again.
 	Doubtful bool `json:"doubtful,omitempty"`
 	// Crashed says how the roster's program ended, if that is why the node runs another.
@@ -54,7 +56,7 @@ func Ask(ctx context.Context, t *transport.Transport, node roster.Node, q Questi
 	if err := json.Unmarshal(reply[:min(len(reply), maxAnswerBytes)], a); err != nil {
 		return nil, fmt.Errorf("reply of %s: %w", node.Name, err)
 	}
-	texts := []*string{&a.Runs.Name, &a.Crashed, &a.Problem}
+	texts := []*string{&a.Runs.Name, &a.Fix.Program.Name, &a.Fix.For.Name, &a.Crashed, &a.Problem}
 	for i := range a.Staged {
 		texts = append(texts, &a.Staged[i].Name)
 	}

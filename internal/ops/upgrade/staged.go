@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -158,7 +159,11 @@ func sameOwner(file, dir string) bool {
 
 // unstageFormer withdraws consent to the programs that finished upgrades have left, so that no roster can bring one back.
 func unstageFormer(f *config.Folder, r roster.Release) (err error) {
-	for _, p := range r.Former {
+	left := r.Former
+	if fix := readFix(f); fix.For != r.Program && slices.Contains(left, fix.For) {
+		left = append(slices.Clone(left), fix.Program)
+	}
+	for _, p := range left {
 		if !r.Unfinished && dirOf(f, p) != dirOf(f, r.Program) {
 			err = errors.Join(err, os.RemoveAll(dirOf(f, p)))
 		}

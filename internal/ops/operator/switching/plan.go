@@ -43,7 +43,9 @@ func (how Options) target(nodes *roster.Roster, now roster.Release, a Answers) (
 	case how.To == now.Program.Name && how.To != "", how.To == "" && now.OnTrial():
 		return now.Program, nil
 	}
-	staged := a.programs(nodes, func(a *upgrade.Answer) []roster.Program { return a.Staged })
+	staged := a.programs(nodes, func(a *upgrade.Answer) []roster.Program {
+		return slices.DeleteFunc(slices.Clone(a.Staged), func(p roster.Program) bool { return how.To == "" && p == a.Fix.Program })
+	})
 	staged = slices.DeleteFunc(staged, func(p roster.Program) bool {
 		if how.To != "" {
 			return p.Name != how.To

@@ -153,7 +153,7 @@ func sign(ctx context.Context, o *operator.Operator, next roster.Release, a Answ
 // await waits for the network to run a release.
 func await(ctx context.Context, o *operator.Operator, r roster.Release, a Answers) (Result, error) {
 	stoppedAt, soundAt := time.Now(), time.Now()
-	expected := a.such(o.Roster.Servers(), func(a *upgrade.Answer) bool { return slices.Contains(a.Staged, r.Program) })
+	expected := a.such(o.Roster.Servers(), func(a *upgrade.Answer) bool { return slices.Contains(a.Staged, r.Program) || hasFix(r, a) })
 	a, err := poll(ctx, o, upgrade.Question{}, a, func(a Answers) (string, error) {
 		nodes := o.Roster
 		o.Show(ctx, a.such(nodes.Servers(), func(a *upgrade.Answer) bool { return a.Roster < nodes.Version }))
@@ -178,7 +178,13 @@ func await(ctx context.Context, o *operator.Operator, r roster.Release, a Answer
 	return Result{r, namesOf(missing)}, err
 }
 
-func obeys(r roster.Release, a *upgrade.Answer) bool { return r.Admits(a.Runs) && a.Format >= r.Format }
+func obeys(r roster.Release, a *upgrade.Answer) bool {
+	return (r.Admits(a.Runs) || hasFix(r, a) && a.Runs == a.Fix.Program) && a.Format >= r.Format
+}
+
+// hasFix reports whether a node goes back to a program of its own, in place of the release's.
+func hasFix(r roster.Release, a *upgrade.Answer) bool { return r.WentBack() && a.Fix.For == r.Program }
+
 func runs(r roster.Release, a *upgrade.Answer) bool {
 	return obeys(r, a) && a.Ready && a.Round > r.Round
 }
