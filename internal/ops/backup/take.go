@@ -77,6 +77,8 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 		err = t.onceItHasARound(t.runningCertifier)
 	case role == roster.Gateway, role == roster.Checker:
 		err = t.begin()
+	case role == roster.Learner:
+		err = fmt.Errorf("%s is a learner, which gives no backup while it runs: stop it first, or back up a replica of its shard", f.Name)
 	default:
 		err = errors.New("a command is changing the network: back up the operator's folder once it has finished")
 	}

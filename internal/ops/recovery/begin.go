@@ -26,6 +26,7 @@ func (r *recovery) begin(ctx context.Context, s *operator.Survey, earlier *opera
 	}
 	resumes := r.resumes(earlier)
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
+		r.explainResuming(s)
 		return r.hearHolders(ctx) // the certifiers may have gone back since
 	}
 	if !s.RoundIsKnown() && len(s.Held) > 0 {
@@ -280,15 +281,27 @@ func (r *recovery) plan(ctx context.Context, restarts []roster.Restart) (*operat
 			continue
 		}
 		n := d.Roster.Rekey(old.Name, d.Provisioner.NewKey(old.Name))
-		if m, joined := operator.JoinedAs(d.Roster, host.Name); joined {
-			host = setup.Host{Name: m.Host, Site: m.Site}
-		}
 		if old.On != "" || placed && host.Name != old.Machine() {
-			if err := d.Provisioner.Locate(n, host); err != nil {
+			if err := locate(d, n, host); err != nil {
 				return nil, err
 			}
 		}
 		d.Joining = append(d.Joining, *n)
 	}
 	return d, nil
+}
+
+// locate gives ports to a replica whose folder the command writes. A firewall may close all but a joined machine's own.
+func locate(d *operator.Draft, n *roster.Node, host setup.Host) (err error) {
+	m, joined := operator.JoinedAs(d.Roster, host.Name)
+	switch {
+	case !joined:
+		return d.Provisioner.Locate(n, host)
+	case !d.Provisioner.Spread():
+		return d.Provisioner.Locate(n, setup.Host{Site: m.Site})
+	}
+	n.Address, n.Admin = "", "" // its predecessor's slot may be the machine's only one
+	*n, err = d.Roster.Place(*n, roster.Offer{Machine: m.Name, Key: proof.PublicKey(n.Key)})
+	n.On = "" // or the machine would write a folder of that name, with no key
+	return err
 }

@@ -3,10 +3,8 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"slices"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/operator"
@@ -40,18 +38,6 @@ func (r *recovery) chooseShards(s *operator.Survey, earlier *operator.Change) er
 		}
 	}
 	return r.recallReached()
-}
-
-// resumes reports whether an earlier change is this same command's, and its replicas
-// can still serve. Any other command starts over, with newer keys and a later restart.
-func (r *recovery) resumes(earlier *operator.Change) bool {
-	if earlier == nil || earlier.Request != r.request {
-		return false
-	}
-	hasFolder := func(n roster.Node) bool {
-		return n.On != "" || config.Exists(filepath.Join(r.FolderOf(n), config.KeyFile))
-	}
-	return r.Spread() || slices.ContainsFunc(earlier.Joining, hasFolder)
 }
 
 func shardsIn(cut proof.Cut) (shards []uint16) {

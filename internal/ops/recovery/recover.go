@@ -65,6 +65,7 @@ type recovery struct {
 	holders        map[string]uint64 // the newest round that each has shown: see hearHolders
 	givenUp        *GivenUp          // nil without GiveUpAfter
 	held           []string          // the certifiers that may still need `resume`
+	keyless        map[string]bool   // an earlier run's replicas whose machines have lost their keys
 }
 
 // Recover brings back shards that have lost every replica, and waits until they take spends.
@@ -107,6 +108,7 @@ func recoverOnce(ctx context.Context, o *operator.Operator, loss Loss) (result R
 		return result, err
 	}
 	earlier := o.UnreportedRecovery(survey)
+	r.askAfter(ctx, survey, earlier)
 	r.suspended = o.MayBeSuspended()
 	err = r.chooseShards(survey, earlier)
 	if err == nil {
@@ -165,7 +167,7 @@ func (r *recovery) laggards(s *operator.Survey) (text string) {
 		case s.Current[n.Name]:
 			text += fmt.Sprintf("; %s runs and is not ready (its log says why)", n.Name)
 		default:
-			text += fmt.Sprintf("; %s does not answer", n.Name)
+			text += fmt.Sprintf("; %s does not answer at %s", n.Name, n.Address)
 		}
 	}
 	return text

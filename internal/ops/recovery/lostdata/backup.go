@@ -69,8 +69,8 @@ func (r *Search) addBackup(ctx context.Context, file string) error {
 	switch {
 	case restored.Network != r.Network.ID:
 		return fmt.Errorf("it is of network %s, not %s", restored.Network, r.Network.ID)
-	case of.Role != roster.Aggregator || !slices.Contains(r.Shards, of.Shard):
-		return fmt.Errorf("it is of %s, which is not a replica of a shard that is being recovered", restored.Node)
+	case !of.Role.HoldsShard() || !slices.Contains(r.Shards, of.Shard):
+		return fmt.Errorf("it is of %s, which is not a replica or learner of a shard that is being recovered", restored.Node)
 	case r.backups[of.Shard] != nil:
 		return fmt.Errorf("shard %d has a backup already, in %s: give only the newest", of.Shard, r.backups[of.Shard].file)
 	}
