@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/planner"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -37,10 +38,8 @@ func Grow(ctx context.Context, o *operator.Operator, shard uint16, want int, hos
 			return d.Enlist(hosts)
 		}
 		places := d.Joining
-		if d.Joining = nil; len(places) == 0 {
-			return nil
-		}
-		return checkSpares(d.Roster, shard, places[0].Index)
+		d.Joining = nil
+		return checkSparesFor(d.Roster, places)
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return nil, err
@@ -51,6 +50,26 @@ func Grow(ctx context.Context, o *operator.Operator, shard uint16, want int, hos
 	return o.Roster.Replicas(shard), o.Await(ctx, fmt.Sprintf("the replicas of shard %d to be ready", shard), func(s *operator.Survey) bool {
 		return !slices.ContainsFunc(o.Roster.Replicas(shard), func(n roster.Node) bool { return !s.Ready[n.Name] })
 	})
+}
+
+// checkSparesFor chooses a spare for each of a growth's learners in turn, as the seats will. If they ran
+// out, a learner would wait for its partner for ever, on a machine that no repair could then use.
+func checkSparesFor(r *roster.Roster, learners []roster.Node) error {
+	trial := r.Next()
+	for _, n := range learners {
+		if n.Index >= len(trial.Replicas(n.Shard))+2 { // the pair before it has joined by then
+			trial = trial.Settled()
+		}
+		if err := checkSpares(trial, n.Shard, n.Index); err != nil {
+			return err
+		}
+		n, err := trial.Place(n, roster.Offer{Machine: planner.Spares(trial, n.Shard, n.Index)[0].Name})
+		if err != nil {
+			return err
+		}
+		trial.Put(n)
+	}
+	return nil
 }
 
 // checkGrowth refuses one that could not end as things stand, and returns errDone if it has been asked for.
