@@ -29,8 +29,20 @@ func (a *Archive) CarryOver(ctx context.Context, original *Archive, shard uint16
 	if err != nil {
 		return err
 	}
+	// The copy must gain on replicas that write a run in about as many requests, so each is read while the one before is written.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var ahead reading
+	var tip uint64 // the round after the last run that this call has added at the chain's end
 	for next := max(from, min(end.Last, max(spends.Last, kept-1))+1); next <= to; {
-		run, signed, err := original.restOfRun(ctx, shard, next)
+		if ahead.from != next {
+			ahead = a.startReading(ctx, original, shard, next)
+		}
+		read := <-ahead.done
+		if ahead = (reading{}); read.unlabelled != nil {
+			return read.unlabelled
+		}
+		run, err := read.run, read.err
 		if isAbsent(err) {
 			if next, err = original.above(ctx, leavesOf(shard), next); err == nil {
 				continue
@@ -42,14 +54,42 @@ func (a *Archive) CarryOver(ctx context.Context, original *Archive, shard uint16
 		if next > end.Last {
 			run.NeedsBase = max(run.NeedsBase, end.NeedsBase)
 		}
-		last, err := a.adopt(ctx, run, signed)
+		if run.Last < to {
+			ahead = a.startReading(ctx, original, shard, run.Last+1)
+		}
+		last, added, err := a.adopt(ctx, run, read.spends, next == tip)
 		if err != nil {
 			return err
+		}
+		if added && next > end.Last {
+			tip = last + 1
 		}
 		carried(last)
 		next = last + 1
 	}
 	return nil
+}
+
+// reading is a run that is on its way from the original.
+type reading struct {
+	from uint64
+	done chan readRun
+}
+
+type readRun struct {
+	run             Run
+	spends          []spendbatch.Spend
+	err, unlabelled error // of the original, and of the copy
+}
+
+// startReading also checks that the copy is still there to take the run.
+func (a *Archive) startReading(ctx context.Context, original *Archive, shard uint16, from uint64) reading {
+	done := make(chan readRun, 1)
+	go func() {
+		run, spends, err := original.restOfRun(ctx, shard, from)
+		done <- readRun{run, spends, err, a.CheckLabel(ctx)}
+	}()
+	return reading{from, done}
 }
 
 func isAbsent(err error) bool { return IsHole(err) && !errors.Is(err, ErrDamaged) }
@@ -75,15 +115,18 @@ func (a *Archive) restOfRun(ctx context.Context, shard uint16, round uint64) (ru
 }
 
 // adopt writes a run unless the chain divides its rounds otherwise, and returns the last round of the run that is there.
-func (a *Archive) adopt(ctx context.Context, run Run, spends []spendbatch.Spend) (last uint64, err error) {
+// atTip says that the chain ended just before it, so that any other writer's run would have the same name.
+func (a *Archive) adopt(ctx context.Context, run Run, spends []spendbatch.Spend, atTip bool) (last uint64, added bool, err error) {
 	chain := a.LeavesChain(run.Shard)
-	own, _, err := chain.End(ctx, run.First)
-	if err != nil || own.Last >= run.First && (own.First != run.First || own.Last != run.Last) {
-		return own.Last, err
+	if !atTip {
+		own, _, err := chain.End(ctx, run.First)
+		if err != nil || own.Last >= run.First && (own.First != run.First || own.Last != run.Last) {
+			return own.Last, false, err
+		}
 	}
 	if _, err = a.PutRun(ctx, run, spends); errors.Is(err, fs.ErrExist) {
-		own, _, err = chain.End(ctx, run.First)
-		return max(own.Last, run.First), err
+		own, _, err := chain.End(ctx, run.First)
+		return max(own.Last, run.First), false, err
 	}
-	return run.Last, err
+	return run.Last, true, err
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/proof"
@@ -100,4 +101,39 @@ func TestACopyDoesNotFetchTheSpendsThatAreGivenUp(t *testing.T) {
 	if names := c.memory.Names("spends/"); !slices.Equal(names, []string{later.SpendsName()}) {
 		t.Errorf("the copy has %v", names)
 	}
+}
+
+// slowToWrite is distant for a writer too.
+type slowToWrite struct{ distant }
+
+func (d slowToWrite) Create(ctx context.Context, name string, data []byte) error {
+	time.Sleep(roundTrip)
+	return d.distant.Create(ctx, name, data)
+}
+
+// Rounds of 250 ms leave time for six requests of 40 ms, and the copy must gain on them.
+func TestACopyInADistantBucketGainsOnShortRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const runs = 60
+		r := newRecord(t)
+		for last := uint64(1); last <= runs; last++ {
+			r.certify(1)
+			r.run(0, last, last)
+		}
+		original, err := Open(t.Context(), distant{r.memory}, r.Network.ID)
+		must(t, err)
+		copied := new(buckettest.Memory)
+		target, err := Claim(t.Context(), slowToWrite{distant{copied}}, r.Network.ID)
+		must(t, err)
+		began := time.Now()
+		must(t, target.CarryOver(t.Context(), original, 0, 0, runs, func(uint64) {}))
+		if each := time.Since(began) / runs; each > 4*roundTrip {
+			t.Errorf("a run takes %v to copy, and a request %v", each, roundTrip)
+		}
+		for _, folder := range []string{"leaves/", "spends/"} {
+			if got, want := copied.Names(folder), r.memory.Names(folder); !slices.Equal(got, want) {
+				t.Errorf("the copy has %v, and the original %v", got, want)
+			}
+		}
+	})
 }
