@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,9 +57,13 @@ func TestReplicasThatAreKilledUnderTheLastReleasesKeeperGoBack(t *testing.T) {
 	// The first gets the manual's remedy for a program that is killed before it can ask for the roster.
 	staged, _ := filepath.Glob(filepath.Join(replicas[0].Dir, "programs", "next_*"))
 	n.must(os.RemoveAll(staged[0]))
-	for _, replica := range replicas {
-		replica.Start()
-	}
+	n.Await("the replicas to serve", func() bool {
+		for _, replica := range replicas { // as a service does, since a start gives the seats only a moment to reply
+			replica.Start()
+			replica.MayDie()
+		}
+		return !slices.ContainsFunc(replicas, func(replica *testnet.Node) bool { return !replica.Ready() })
+	})
 	n.wantRunning(n.upgrade(exitDone, "switch", "--back"), n.Nodes("")...)
 	n.spend(exitDone, 1, "bob")
 	n.spend(exitConflict, 0, "carol")
@@ -89,6 +94,10 @@ func TestWaitingForAnAgentIsNoHangOfTheNewProgram(t *testing.T) {
 	time.Sleep(10 * time.Second) // longer than a program on trial may be silent
 	n.must(agent.Add(sshagent.AddedKey{PrivateKey: key}))
 	n.wantRunning(release, seat)
+	// One that had gone back would try the new program again, as it sees no round on the old protocol.
+	if log, err := os.ReadFile(filepath.Join(seat.Dir, "log")); err != nil || strings.Contains(string(log), "crashed here") {
+		t.Errorf("it went back to the old program meanwhile (%v)", err)
+	}
 }
 
 // buildAs builds this source under a release's name.
