@@ -126,11 +126,16 @@ func (b *budget) reserve(ctx context.Context, size int) (release func(), err err
 	if err := b.pace.WaitN(ctx, max(size, b.least)); err != nil {
 		return nil, err
 	}
-	weight := int64(max(size, b.backlogBytes/b.backlogMessages))
+	weight := b.weigh(size)
 	if err := b.backlog.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
 	return func() { b.backlog.Release(weight) }, nil
+}
+
+// weigh returns the share of the backlog that a message takes.
+func (b *budget) weigh(size int) int64 {
+	return int64(min(max(size, b.backlogBytes/b.backlogMessages), b.backlogBytes))
 }
 
 // peerReader reads the frames of one accepted connection within its peer's budget.

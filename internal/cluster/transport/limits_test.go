@@ -166,6 +166,36 @@ func TestConnectingAgainGainsNoBacklog(t *testing.T) {
 	}
 }
 
+func TestPackedAnswersTakeTheBacklogAtTheirFullSize(t *testing.T) {
+	t.Parallel()
+	c, gateway := newCluster(t), roster.GatewayName(0)
+	var waiting atomic.Int64
+	c.open(c.config(gateway)).Listen(c.listeners[gateway], Receiver{Post: func(func()) { waiting.Add(1) }})
+	const depth, messages = 32, 48
+	m := new(wire.Answers)
+	for len(m.Data) < 1<<20-2*depth*32 {
+		m.Data = wire.AppendAnswer(m.Data, 0, wire.Bound, append([]byte{1, depth}, make([]byte, depth*32)...))
+	}
+	head, bulk, _ := wire.Encode(m)
+	head, bulk = new(wire.Siblings).Pack(head, bulk, time.Now())
+	if len(bulk) > len(m.Data)/8 {
+		t.Fatalf("%d bytes were packed into %d", len(m.Data), len(bulk))
+	}
+	writer := frameWriter{w: c.connect(leader, gateway, wire.LaneOf(m)).tls}
+	go func() {
+		for sent := 0; sent < messages && writer.write(frame{head: head, bulk: bulk}) == nil; sent++ {
+		}
+	}()
+	most := int64(allowances[roster.Aggregator].backlogBytes / len(m.Data))
+	for began := time.Now(); waiting.Load() < most && time.Since(began) < time.Minute; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(300 * time.Millisecond)
+	if got := waiting.Load(); got != most {
+		t.Fatalf("%d messages of %d bytes wait for the receiver, want %d", got, len(m.Data), most)
+	}
+}
+
 func TestACertifiersFloodIsPaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

@@ -150,6 +150,12 @@ func (t *Transport) receive(ctx context.Context, c *conn, in *peerReader) error 
 			release()
 			return fmt.Errorf("%w: %w", errMalformed, err)
 		}
+		if in.budget.weigh(f.size()) > in.budget.weigh(size) { // it waits for the receiver at its unpacked size
+			release()
+			if release, err = in.budget.reserve(ctx, f.size()); err != nil {
+				return err
+			}
+		}
 		if !t.current(c.peer) {
 			release()
 			return errReplaced
