@@ -44,3 +44,5 @@ Their withdrawals exist only as a list's serial. That serial stays in the file a
 
 - A revocation that no peer heard of, as [before](bugs/old-folder-revives-withdrawn-approvals.md).
 - A key that is in neither the revoking folder nor the one that is given its list is ended by serial, and so by the clocks. It counts again if a third copy approved it by a later clock, and the certifier then runs in that copy.
+
+Both were read again, and neither was changed. For the first, every byte that the seat can reach is as if nothing had been revoked, so only waiting for all six peers would help, and one could then stop it. For the second, an approval and a revocation from two copies look the same whichever came first, and only the clocks order them. A fix must have each approval name the revocations that its folder knew of, and let an unnamed one end it. That changes `checkers.json`, and makes an operator who approves keys in a fresh folder do so twice. It was not built.

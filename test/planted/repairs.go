@@ -25,6 +25,8 @@ func init() {
 			by(repairPackage, "TestALearnerThatTooFewSeatsFindReadyIsDropped"),
 		plant("repair-asks-for-a-used-key", "internal/cluster/roster/machines.go", `case r.knowsKey(o.Key):`, `case false:`).
 			by(repairPackage, "TestASpareThatOffersAUsedKeyHoldsUpNoRepair"),
+		plant("repair-takes-a-key-that-its-machine-lacks", "internal/cluster/roster/machines.go", `case !r.takesUnprovenOffers() &&`, `case false &&`).
+			by("internal/cluster/roster", "TestAnOfferProvesThatItsMachineHasTheKeyOnceNoEarlierReleaseCanRun"),
 		plant("repair-waits-behind-steps-that-cannot-pass", "internal/consensus/rosters/pool.go", `p.backUrged(self, now)`, `_ = now`).
 			by("internal/consensus/rosters", "TestStepsThatCannotPassHoldUpNoOther"),
 		plant("repair-blames-others-for-its-own-cut", repairPackage+"/presence.go", `if p.within(lately, p.anybodyAt) {`, `if true {`).

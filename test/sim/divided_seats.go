@@ -34,7 +34,7 @@ func (s *spares) divideSeats() {
 			m, _ := s.Roster.Machine(from.On)
 			key := s.keyFor(m.Name, m.Serial, p.To.Name)
 			s.keys[publicOf(key)] = key
-			offered := either(at%3 == 0, s.Roster.Committee()[0], publicOf(key))
+			offered := either(at%3 == 0, s.Keys[roster.CertifierName(0)], key)
 			p.Message = &wire.MachineReport{Version: report.Version, FreeBytes: report.FreeBytes, Offers: []roster.Offer{roster.NewOffer(s.Network.ID, m, offered, stolen[at].Key)}}
 		}
 	})

@@ -70,7 +70,7 @@ func (s *spares) askAmiss() {
 		h := oneOf(s.Rand(), s.hosts...)
 		m, _ := now.Roster.Machine(h.machine.Name)
 		key := s.keyFor(m.Name, m.Serial)
-		s.keys[publicOf(key)], step.Offer = key, roster.NewOffer(s.Network.ID, m, publicOf(key), h.Key)
+		s.keys[publicOf(key)], step.Offer = key, roster.NewOffer(s.Network.ID, m, key, h.Key)
 	}
 	s.publisher.send(now.Ask(step))
 }

@@ -98,7 +98,7 @@ func (s *spares) serve(env loop.Env, h *host) simloop.HandlerFunc {
 			m, _ := env.Roster().Machine(h.machine.Name)
 			key := s.keyFor(m.Name, m.Serial)
 			s.keys[publicOf(key)] = key
-			offer := roster.NewOffer(s.Network.ID, m, publicOf(key), h.Key)
+			offer := roster.NewOffer(s.Network.ID, m, key, h.Key)
 			env.Send(from.Name, &wire.MachineReport{Version: env.Roster().Version, Offers: []roster.Offer{offer}, FreeBytes: 1 << 40})
 		}
 	}

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -38,7 +37,7 @@ type scene struct {
 	reach map[string]uint64
 	asked []roster.Step
 	// offers has the key that a machine offers, if that is not a fresh one.
-	offers map[string]proof.PublicKey
+	offers map[string]ed25519.PrivateKey
 }
 
 func keyOf(what ...any) ed25519.PrivateKey {
@@ -76,7 +75,11 @@ func newScene(t *testing.T, seat int) *scene {
 
 func (s *scene) offer(machine string) roster.Offer {
 	m, _ := s.Roster.Machine(machine)
-	return roster.NewOffer(s.Network.ID, m, cmp.Or(s.offers[machine], proof.PublicKey(keyOf(machine, m.Serial)[32:])), keyOf(machine))
+	key, chosen := s.offers[machine]
+	if !chosen {
+		key = keyOf(machine, m.Serial)
+	}
+	return roster.NewOffer(s.Network.ID, m, key, keyOf(machine))
 }
 
 func (s *scene) addMember(name string) {
@@ -311,7 +314,7 @@ func TestASpareThatOffersAUsedKeyHoldsUpNoRepair(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, key := newScene(t, 0), proof.PublicKey(keyOf("used")[32:])
-			s.offers = map[string]proof.PublicKey{"first": key}
+			s.offers = map[string]ed25519.PrivateKey{"first": keyOf("used")}
 			s.Node(leaver).Crash()
 			s.Run(after)
 			s.asksOnlyFor("first") // so the seat has found that very offer sound

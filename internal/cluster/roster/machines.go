@@ -142,17 +142,38 @@ type Offer struct {
 	Serial    uint64          `json:"serial"`
 	Key       proof.PublicKey `json:"key"`
 	Signature proof.Signature `json:"signature"`
+	// Possession is Key's own signature. Without it a stolen machine could have someone else's key listed, which could then never be used.
+	Possession proof.Signature `json:"possession,omitzero"`
 }
 
+// lastProtocolWithoutPossession is that of the last release whose machines leave Offer.Possession out.
+const lastProtocolWithoutPossession = 8
+
+// ErrUnproven means that an offer lacks the signature of the key that it offers.
+var ErrUnproven = errors.New("it does not prove that it has the key, as when its service still runs an earlier release")
+
 // NewOffer offers a key. machineKey is the private half of m's.
-func NewOffer(network proof.Hash, m Machine, key proof.PublicKey, machineKey ed25519.PrivateKey) Offer {
-	o := Offer{Machine: m.Name, Serial: m.Serial, Key: key}
+func NewOffer(network proof.Hash, m Machine, key, machineKey ed25519.PrivateKey) Offer {
+	o := Offer{Machine: m.Name, Serial: m.Serial, Key: proof.PublicKey(key[ed25519.SeedSize:])}
+	o.Possession = proof.Signature(ed25519.Sign(key, o.possession(network, m)))
 	o.Signature = proof.Signature(ed25519.Sign(machineKey, o.statement(network)))
 	return o
 }
 
 func (o Offer) statement(network proof.Hash) []byte {
 	return Statement("offer", network, o.Serial, o.Key)
+}
+
+// possession names the machine's key, so that no other machine can repeat it.
+func (o Offer) possession(network proof.Hash, m Machine) []byte {
+	return Statement("possession", network, o.Serial, m.Key)
+}
+
+// takesUnprovenOffers reports whether the network may still run, or go back to, a release that neither makes nor checks Possession.
+func (r *Roster) takesUnprovenOffers() bool {
+	release := r.Release
+	either := append([]Program{release.Program}, release.Former[max(len(release.Former)-1, 0):]...)
+	return release.Unfinished && slices.ContainsFunc(either, func(p Program) bool { return p.Protocol <= lastProtocolWithoutPossession })
 }
 
 // CheckOffer reports why the roster that follows r cannot take an offer.
@@ -166,6 +187,8 @@ func (r *Roster) CheckOffer(network proof.Hash, o Offer) error {
 		return fmt.Errorf("%s did not sign that offer", m.Name)
 	case r.knowsKey(o.Key):
 		return fmt.Errorf("%s offers a key that has been used", m.Name)
+	case !r.takesUnprovenOffers() && !o.Key.Verify(o.possession(network, m), o.Possession):
+		return fmt.Errorf("the offer of %s: %w", m.Name, ErrUnproven)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func withSpare() (*Roster, ed25519.PrivateKey) {
 }
 
 func offerOf(r *Roster, machineKey ed25519.PrivateKey) Offer {
-	key, _ := freshKey()
+	_, key := freshKey()
 	return NewOffer(proof.Hash{1}, r.Machines[0], key, machineKey)
 }
 
@@ -69,6 +69,37 @@ func TestOnlyAListedMachineMakesOffers(t *testing.T) {
 	}
 	if r.CheckOffer(proof.Hash{2}, offerOf(r, machineKey)) == nil {
 		t.Error("took an offer for another network")
+	}
+}
+
+func TestAnOfferProvesThatItsMachineHasTheKeyOnceNoEarlierReleaseCanRun(t *testing.T) {
+	r, machineKey := withSpare()
+	network := proof.Hash{1}
+	public, private := freshKey()
+	otherPublic, otherKey := freshKey()
+	elsewhere := r.Machines[0]
+	elsewhere.Key = otherPublic
+	earlier, this, later := Program{Protocol: lastProtocolWithoutPossession}, Program{Protocol: 20}, Program{Protocol: 21}
+	for name, possession := range map[string]proof.Signature{
+		"none": {}, "another key's": offerOf(r, machineKey).Possession, "another machine's": NewOffer(network, elsewhere, private, otherKey).Possession,
+	} {
+		o := Offer{Machine: r.Machines[0].Name, Serial: r.Machines[0].Serial, Key: public, Possession: possession}
+		o.Signature = proof.Signature(ed25519.Sign(machineKey, o.statement(network)))
+		for _, c := range []struct {
+			release Release
+			taken   bool
+		}{
+			{Release{}, false},
+			{Release{Program: this, Former: []Program{earlier}, Unfinished: true}, true},
+			{Release{Program: earlier, Former: []Program{this}, Unfinished: true}, true},
+			{Release{Program: this, Former: []Program{earlier}}, false},
+			{Release{Program: later, Former: []Program{earlier, this}, Unfinished: true}, false},
+		} {
+			r.Release = c.release
+			if err := r.CheckOffer(network, o); c.taken && err != nil || !c.taken && !errors.Is(err, ErrUnproven) {
+				t.Errorf("with %s, under %+v: %v", name, c.release, err)
+			}
+		}
 	}
 }
 

@@ -33,7 +33,7 @@ func (h *history) step(do roster.Action, index uint8) roster.Request {
 
 func (h *history) add(index uint8, machine string) roster.Request {
 	m, _ := h.newest().Roster.Machine(machine)
-	offer := roster.NewOffer(h.Network.ID, m, proof.PublicKey(publicOf(keyNamed("offer", len(h.views)))), keyNamed(machine))
+	offer := roster.NewOffer(h.Network.ID, m, keyNamed("offer", len(h.views)), keyNamed(machine))
 	return h.newest().Ask(roster.Step{Do: roster.AddLearner, Index: index, Offer: offer})
 }
 

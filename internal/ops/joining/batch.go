@@ -11,7 +11,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/sys/sudo"
-	"keelstone.example/keelstone/proof"
 )
 
 // The keys that a machine offers under one serial number are a batch, and come from one random seed on its disk.
@@ -30,7 +29,7 @@ func batchKey(seed ed25519.PrivateKey, i int) ed25519.PrivateKey {
 }
 
 // Batch returns the first keys to offer under a serial. Their seed is on disk before it returns.
-func (f *Folder) Batch(serial uint64, count int) ([]proof.PublicKey, error) {
+func (f *Folder) Batch(serial uint64, count int) ([]ed25519.PrivateKey, error) {
 	path := f.Path(fmt.Sprintf(batchFile, serial))
 	if !config.Exists(path) {
 		if err := config.WriteKey(path, config.NewKey()); err != nil {
@@ -41,9 +40,9 @@ func (f *Folder) Batch(serial uint64, count int) ([]proof.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys := make([]proof.PublicKey, count)
+	keys := make([]ed25519.PrivateKey, count)
 	for i := range keys {
-		keys[i] = config.PublicKey(batchKey(seed, i))
+		keys[i] = batchKey(seed, i)
 	}
 	return keys, nil
 }

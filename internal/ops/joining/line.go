@@ -42,8 +42,12 @@ func (f *Folder) Line() (l *Line, text string, err error) {
 		return nil, "", err
 	}
 	if !f.Invited() {
-		if l.Keys, err = f.Batch(firstSerial, f.Ports.Slots()); err != nil {
+		keys, err := f.Batch(firstSerial, f.Ports.Slots())
+		if err != nil {
 			return nil, "", err
+		}
+		for _, key := range keys {
+			l.Keys = append(l.Keys, config.PublicKey(key))
 		}
 	}
 	dirs, err := config.NodeDirs(f.Dir)

@@ -61,6 +61,9 @@ func (c *Caller) AskMachine(ctx context.Context, m roster.Machine) (*wire.Machin
 	defer cancel()
 	for shown := false; ; shown = true {
 		report, err := ask[wire.MachineReport](ctx, c, m, &wire.MachineQuery{})
+		if err == nil && len(report.Offers) > 0 && errors.Is(c.folder.Roster.CheckOffer(c.folder.Network.ID, report.Offers[0]), roster.ErrUnproven) {
+			report.Offers, report.Problems = nil, append(report.Problems, "it takes no new node until its service is restarted on the network's program, as its offers do not prove that it has their keys")
+		}
 		if err != nil || report.Version >= c.folder.Roster.Version {
 			return report, err
 		}
