@@ -14,6 +14,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -88,7 +89,7 @@ func irreplaceable(path string, text []byte) string {
 	switch {
 	case holdsKey(text) || holdsKey(bytes.Join(bytes.Fields(text), nil)): // a seed may be written in groups
 		return "holds a private key"
-	case linkText.Match(text):
+	case linkStart.Match(text):
 		return "holds vouchers' links"
 	case recordPath.MatchString(absolute):
 		return "is a wallet's record"
@@ -97,6 +98,9 @@ func irreplaceable(path string, text []byte) string {
 	}
 	return ""
 }
+
+// linkStart is not fooled by a link's first letters in the middle of a report or an invoice.
+var linkStart = regexp.MustCompile(`keelstone(:|%3[Aa])S1NM|(^|[^\w-])S1NM[\w-]{100}`)
 
 var recordPath = regexp.MustCompile(`/[0-9a-f]{32}/[a-z]{1,2}[0-9a-f]{32}[0-9a-z]*$`)
 
@@ -119,6 +123,24 @@ func (o proofOut) replaces(info fs.FileInfo) bool {
 	folder, _ := filepath.EvalSymlinks(filepath.Dir(string(o)))
 	descriptors, err := filepath.EvalSymlinks("/dev/fd")
 	return info.Mode().IsRegular() && (err != nil || folder != descriptors)
+}
+
+// lock keeps other commands from replacing a file in the same folder, between this one's read and its write.
+func (o proofOut) lock() (unlock func() error, err error) {
+	target := string(o)
+	if info, err := os.Stat(target); err == nil {
+		if o.ownStream() != nil || !o.replaces(info) {
+			return func() error { return nil }, nil
+		}
+		if target, err = filepath.EvalSymlinks(target); err != nil {
+			return nil, err
+		}
+	}
+	folder, err := pidfile.LockDir(filepath.Dir(target))
+	if err != nil {
+		return nil, fmt.Errorf("%s is unchanged, so run this again: %w", o, err)
+	}
+	return folder.Close, nil
 }
 
 func (o proofOut) appendBytes(data []byte) error {

@@ -96,6 +96,11 @@ them, since it may be their last copy, and adds the others.`,
 // addReports writes reports after those that the file has, and counts the others there. A wallet that
 // was restored, or another till's, lacks some sales, and nothing shows that the issuer has had those.
 func addReports(out proofOut, reports []string) (kept int, err error) {
+	unlock, err := out.lock()
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
 	text, err := out.replaced()
 	if err != nil {
 		return 0, err

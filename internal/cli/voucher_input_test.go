@@ -166,3 +166,57 @@ func TestEachRunOfTakeBackGetsFurther(t *testing.T) {
 		u.want(u.run(0, takeBack, "another", slow), "taken_back", 600.0) // in four times the default timeout
 	})
 }
+
+// One of these names puts a link's first letters into its report, and one into its invoice.
+func TestReportsAddsToAFileWhateverItsAccountsAreCalled(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := aShop(t)
+		for _, account := range []string{"KSL", "aKSL", "aaKSL"} {
+			u.buy("--amount 1 --account "+account, "%s\n")
+		}
+		for range 2 {
+			u.want(u.run(0, "voucher reports NET --wallet till --out shop.txt"), "reports", 5.0)
+		}
+		if !linkText.MatchString(u.read(u.path("shop.txt"))) {
+			t.Error("no report looks like a link")
+		}
+	})
+}
+
+func TestTillsThatWriteOneFileAtOnceKeepEachOthersReports(t *testing.T) {
+	const tills = 4
+	out, failures := proofOut(filepath.Join(t.TempDir(), "shop.txt")), make(chan error)
+	for till := range tills {
+		go func() {
+			_, err := addReports(out, []string{"S1NQ" + strings.Repeat(fmt.Sprint(till), 100)})
+			failures <- err
+		}()
+	}
+	written := 0
+	for range tills {
+		if <-failures == nil { // on a stalled disk one may give up, and say so
+			written++
+		}
+	}
+	if text, _ := os.ReadFile(string(out)); written == 0 || len(bytes.Fields(text)) != written {
+		t.Errorf("%d tills succeeded, and the file has %d reports", written, len(bytes.Fields(text)))
+	}
+}
+
+// An interrupted run leaves a dead shard's links at the head of what is still to do.
+func TestTakeBackGetsPastADeadShardsLinks(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		u := newUser(t)
+		u.up("--shards 2 --replicas 1 --archive none")
+		links := u.issue("bank", "EUR", 1, 700)
+		u.halt("aggregator-1-0", syscall.SIGKILL)
+		u.save("head.txt", strings.Join(links[:600], "\n"))
+		takenBack := func(file string) (count int) {
+			u.run(6, "voucher take-back NET --wallet bank --links %s", file)
+			return len(strings.Fields(u.read(u.path("bank/settled-links"))))
+		}
+		if first, second := takenBack("head.txt"), takenBack("EUR.txt"); second <= first {
+			t.Errorf("%d links were settled, and then %d", first, second)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
@@ -78,6 +79,8 @@ func takeBack(cmd *cobra.Command, w *voucher.Wallet, links []listedLink, done *s
 			left = append(left, link)
 		}
 	}
+	// A dead shard's links gather at the head of what is left. Mixed, no step has only those while others wait.
+	rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
 	shown := newProgress(cmd)
 	defer shown.clear()
 	for size := firstStep; len(left) > 0; {
