@@ -57,14 +57,17 @@ func (g refuser) client(t *testing.T, s *story, timeout time.Duration) *Client {
 }
 
 func TestSilenceAfterATurnLeavesTheEarlierRefusalAsItWas(t *testing.T) {
-	for _, gatewayBusy := range []bool{true, false} {
-		bubble.Test(t, func(t *testing.T) {
-			s, why := newStory(), &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: gatewayBusy}
-			r, _ := refuser{why: why, vanishes: true}.client(t, s, 2*time.Minute).Spend(t.Context(), s.mine)
-			if r.Outcome != Unknown || r.Refusal != Overloaded || r.HeldBack {
-				t.Errorf("got %v, %v (%s)", r.Outcome, r.Refusal, r.Reason)
-			}
-		})
+	for newSpends, want := range map[bool]Outcome{true: Refused, false: Unknown} {
+		for _, gatewayBusy := range []bool{true, false} {
+			bubble.Test(t, func(t *testing.T) {
+				s, why := newStory(), &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: gatewayBusy}
+				c := refuser{why: why, vanishes: true}.client(t, s, 2*time.Minute)
+				c.options.NewSpends = newSpends
+				if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != want || r.Refusal != Overloaded || r.HeldBack {
+					t.Errorf("got %v, %v (%s); want %v", r.Outcome, r.Refusal, r.Reason, want)
+				}
+			})
+		}
 	}
 }
 

@@ -23,6 +23,6 @@ Asking the record was not enough by itself. An entry names a state and not a sig
 
 Only the chosen one was built.
 
-**Cost.** After a lost try, a near last round gives *unknown* at the deadline, and *expired* only when the spend is sent again after that round. In a browser every try counts as lost. A store of the caller's own needs one more call, or such a spend stays *unknown* and *dead*. A folder is read once more for each dead spend. Its format is unchanged.
+**Cost.** After a lost try, a near last round gives *unknown* at the deadline, and *expired* only when the spend is sent again after that round. In a browser every try counts as lost. A store of the caller's own needs one more call, or such a spend stays *unknown* and *dead*. A try that an earlier release lost has the same effect for good, since nothing says which signature it was; the tester of this fix, a model, showed that. A folder is read once more for each dead spend. Its format is unchanged.
 
 **Tests.** `TestALastRoundBarsOnlyItsOwnSignature`, and "a last round bars only its own signature" in TypeScript. The TypeScript test that a near last round excuses a lost try asserted the bug, and now asserts the opposite.

@@ -134,14 +134,18 @@ function refusing(why: ReturnType<typeof refused>, deaf: boolean): Platform["dat
   };
 }
 
-for (const gatewayBusy of [true, false]) {
-  test(`silence after a turn leaves a ${gatewayBusy ? "gateway" : "shard"}'s earlier refusal as it was`, () =>
+for (const [gatewayBusy, newSpends, outcome] of [
+  [true, false, "unknown"],
+  [false, false, "unknown"],
+  [true, true, "refused"],
+] as const) {
+  test(`silence after a turn leaves a ${gatewayBusy ? "gateway" : "shard"}'s earlier refusal ${outcome}`, () =>
     simulated(async () => {
       const [sent, why] = [new SentInMemory(), refused(pb.Refusal.OVERLOADED, "no room", 1000, gatewayBusy)];
       await noteNewKey(sent, spend.owner);
-      const { client, seen } = busyFor(0, { sent, calls: "datagram" }, refusing(why, true));
+      const { client, seen } = busyFor(0, { sent, newSpends, calls: "datagram" }, refusing(why, true));
       const result = await client.spend(spend, { timeoutMs: 120_000 });
-      assert.deepEqual([result.outcome, "refusal" in result && result.refusal], ["unknown", "overloaded"]);
+      assert.deepEqual([result.outcome, "refusal" in result && result.refusal], [outcome, "overloaded"]);
       assert.equal(seen.rooms.length, 1);
     }));
 }
