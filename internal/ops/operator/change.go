@@ -44,10 +44,26 @@ func (o *Operator) Begin(ctx context.Context, request string, plan func(*Draft, 
 		}
 		// The seats' own steps, or an earlier run's request, are no reason to give up.
 		o.sawForeign = false
-		if err = o.Enact(ctx, d); !errors.Is(err, ErrOvertaken) || o.sawForeign || ctx.Err() != nil {
+		if err = o.Enact(ctx, d); !errors.Is(err, ErrOvertaken) || o.sawForeign {
 			return &d.Change, err
 		}
+		if ctx.Err() != nil {
+			return &d.Change, o.stopOvertaken(ctx)
+		}
 	}
+}
+
+// stopOvertaken ends a command that has no time to plan again. If an earlier run's request overtook it, the
+// change is made after all, so it is reported, and its nodes get their folders.
+func (o *Operator) stopOvertaken(ctx context.Context) error {
+	if o.Ask(o.Request); o.Unreported() == nil {
+		return ErrOvertaken
+	}
+	s, err := o.Survey(context.WithoutCancel(ctx))
+	if err == nil {
+		err = o.tidy(ctx, s)
+	}
+	return cmp.Or(err, errors.New("stopped waiting for the change that an earlier run had asked for"))
 }
 
 // Ask says what this command is for, as in Change.Request.
