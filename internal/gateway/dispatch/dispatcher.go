@@ -66,6 +66,7 @@ type Dispatcher struct {
 	now       Instant      // when the present call began
 	tip       *netview.Tip // the one that the routes follow
 	inTouch   bool         // whether lookups could be confirmed when they last did
+	hasSeats  bool         // whether enough seats were up to prove a spend, which takes no confirmation
 	table     table
 	claims    claims
 	forgers   forgers

@@ -246,7 +246,10 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	unanswered := r.probedAt != 0 && d.now-r.probedAt >= recheckEvery
 	doubted := !rt.catchingUp || !applying || !covered || unanswered || !d.waitsForProof(r, rt)
 	lastRound := unanswered && d.tip.CutRound()+1 == r.place.Deadline
-	overdue := passed && doubted || r.state == lateRetry && rt.isStranded(r.decidedIn)
+	// With no replica to ask, and no sign that rounds reach it, a gateway waits only for a proof that the seats already have.
+	adrift := !d.inTouch && !rt.probes.open
+	seatsHaveIt := adrift && covered && d.hasSeats
+	overdue := passed && doubted || r.state == lateRetry && rt.isStranded(r.decidedIn) || seatsHaveIt
 	if (overdue || lastRound || d.stopped(rt)) && d.listening(r) && d.carry(r, rt, overdue) {
 		return
 	}
@@ -255,7 +258,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.claims.keep(r, unproved) // a cut that covers it is no proof: a restart passes entries that it has lost
 		d.remove(r)
 	case passed && (!covered || r.state.notified()) && !d.waitsForSeats(r) && !d.waitsForProof(r, rt), d.outlived(r),
-		!d.inTouch && !rt.probes.open: // another gateway may hear of its outcome
+		adrift && (!seatsHaveIt || !d.waitsForSeats(r)): // another gateway may hear of its outcome
 		d.endUnproven(r)
 	case !settled && rt.withLeader(r):
 		d.awaitRound(r, r.place.Deadline)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -61,6 +62,7 @@ func targetOf(r netview.Report) target { return target{r.Node.Name, r.Term, r.Br
 func (d *Dispatcher) reroute() {
 	tip, isolated := d.view.Chain.Tip(), d.view.Isolated()
 	d.inTouch = !isolated && d.view.MayConfirm(fresh.Wait)
+	d.hasSeats = !d.view.Mirror && tip.CutOf != nil && (d.inTouch || !isolated && bits.OnesCount8(seatsOf(d.view.seats())) >= honestWord)
 	// A sweep looks at every shard, since nodes also go down by falling silent.
 	all, moved := tip != d.tip || d.now >= d.sweepDue || isolated, false
 	if tip != d.tip && tip.Roots != nil {

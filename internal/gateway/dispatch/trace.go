@@ -74,12 +74,17 @@ func (ts *tallies) take(from roster.Node, m *wire.Traced) bool {
 	return t.settled()
 }
 
+// seatsOf has a bit for each seat, which may be several nodes.
+func seatsOf(nodes []roster.Node) (seats uint8) {
+	for _, n := range nodes {
+		seats |= 1 << n.Seat()
+	}
+	return seats
+}
+
 // settled reports that the answers which are still out could change nothing.
 func (t *tally) settled() bool {
-	var out uint8
-	for _, n := range t.silent {
-		out |= 1 << n.Seat()
-	}
+	out := seatsOf(t.silent)
 	for _, seats := range t.named {
 		if bits.OnesCount8(seats) < honestWord && bits.OnesCount8(seats|out) >= honestWord {
 			return false
@@ -111,7 +116,7 @@ func (d *Dispatcher) traces(r *request, rt *route) bool {
 	if r.tracing != untraced || rt.spends.open {
 		return r.tracing == beingTraced && !rt.spends.open
 	}
-	if d.now-rt.leaderSeen <= min(standstillWait, 2*d.view.round) || d.tip.CutOf == nil || !d.inTouch || d.view.Mirror {
+	if d.now-rt.leaderSeen <= min(standstillWait, 2*d.view.round) || !d.hasSeats {
 		return false
 	}
 	q, digest := &rt.trace, wire.ReceiptOf(r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
