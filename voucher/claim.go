@@ -105,6 +105,9 @@ func (w *Wallet) recoverClaim(ctx context.Context, q *inquiry, h *history, owner
 			return nil
 		}
 	}
+	if err := own.hiddenMarkers(); err != nil {
+		return unsettled(err)
+	}
 	return fmt.Errorf("%w: another wallet was first", ErrClaimed)
 }
 

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // A forgotten receipt's marker must stay for good, as any old backup may have the receipt. So that a listing stays
@@ -58,7 +59,7 @@ func (r records) readPack(ctx context.Context, name string) ([]string, error) {
 }
 
 // unpack adds the markers in its packs to a new listing, and reports whether each pack was still
-// there. It passes over one that is damaged, which costs only its markers, and which Sync reports.
+// there. It passes over one that cannot be read, which costs only its markers, unless the store seems to be down.
 func (s *shelf) unpack(ctx context.Context, names map[string]bool) (whole bool, err error) {
 	var packs, loose []string
 	for name := range names {
@@ -68,23 +69,28 @@ func (s *shelf) unpack(ctx context.Context, names map[string]bool) (whole bool, 
 			loose = append(loose, name)
 		}
 	}
-	contents, damaged := make([][]string, len(packs)), make([]bool, len(packs))
-	err = each(ctx, packs, func(i int, name string) (err error) {
-		contents[i], err = s.records.readPack(ctx, name)
-		if damaged[i] = errors.Is(err, ErrDamaged); damaged[i] {
-			return nil
+	contents, problems := make([][]string, len(packs)), make([]error, len(packs))
+	var failedReads atomic.Int64
+	err = each(ctx, packs, func(i int, name string) error {
+		contents[i], problems[i] = s.records.readPack(ctx, name)
+		failed := problems[i] != nil && !errors.Is(problems[i], ErrDamaged)
+		if failed && (ctx.Err() != nil || failedReads.Add(1) > maxFailedReads) {
+			return problems[i]
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return false, fmt.Errorf("read the markers of forgotten receipts: %w", err)
 	}
-	s.names, s.unpacked, whole = names, map[string][]string{}, true
+	s.names, s.unpacked, s.badPacks, whole = names, map[string][]string{}, map[string]error{}, true
 	for _, name := range loose {
 		s.unpacked[name] = []string{name}
 	}
 	for i, markers := range contents {
-		if whole = whole && (markers != nil || damaged[i]); markers != nil && len(markers) < fullPack {
+		if problems[i] != nil {
+			s.badPacks[packs[i]] = fmt.Errorf("read the record %s: %w", packs[i], problems[i])
+		}
+		if whole = whole && (markers != nil || problems[i] != nil); markers != nil && len(markers) < fullPack {
 			s.unpacked[packs[i]] = markers
 		}
 		for _, marker := range markers {
@@ -92,6 +98,33 @@ func (s *shelf) unpack(ctx context.Context, names map[string]bool) (whole bool, 
 		}
 	}
 	return whole, nil
+}
+
+// hiddenMarkers fails if the store may have markers that the listing lacks. Those of a damaged pack are not hidden, but lost.
+func (s *shelf) hiddenMarkers() error {
+	for _, name := range slices.Sorted(maps.Keys(s.badPacks)) {
+		if err := s.badPacks[name]; !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// mendPacks replaces each bad pack that the other store has sound, and leaves the rest to be reported.
+// It comes before either store is packed, which may take that copy into a larger pack.
+func (all shelves) mendPacks(ctx context.Context) error {
+	for _, s := range all {
+		maps.Copy(s.unread, s.badPacks)
+	}
+	var failures []error
+	for _, s := range all {
+		for _, name := range slices.Sorted(maps.Keys(s.unread)) {
+			if name[:1] == packRecord && s.names[name] {
+				failures = append(failures, all.copyTo(ctx, s, name))
+			}
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // pack gathers the store's loose markers and small packs, and some markers that it lacks.

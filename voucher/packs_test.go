@@ -2,9 +2,11 @@ package voucher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -88,6 +90,66 @@ func TestADamagedPackStopsNoPayment(t *testing.T) {
 		must(phone.SyncWith(n.ctx, backup))
 		if n.settled(phone, n.euro.Of(4)); len(markersIn(n.ctx, phone.records)) != 3 {
 			n.Error("the backup has not mended the pack")
+		}
+	}, "--shards", "1", "--replicas", "1")
+}
+
+// badSector fails to read one record, until it is written again.
+type badSector struct {
+	Store
+	name string
+	fine atomic.Bool
+}
+
+var errBadSector = errors.New("input/output error")
+
+func (s *badSector) Get(ctx context.Context, account, name string) ([]byte, error) {
+	if name == s.name && !s.fine.Load() {
+		return nil, errBadSector
+	}
+	return s.Store.Get(ctx, account, name)
+}
+
+func (s *badSector) Put(ctx context.Context, account, name string, data []byte) error {
+	if name == s.name {
+		s.fine.Store(true)
+	}
+	return s.Store.Put(ctx, account, name, data)
+}
+
+func TestAnUnreadablePackStopsNoPayment(t *testing.T) {
+	inTown(t, func(n *town) {
+		phone, backup := n.wallet(n.euro.Of(5)), newMemory()
+		mark(n.ctx, phone, markersOf(3))
+		must(phone.SyncWith(n.ctx, backup))
+		store := &badSector{Store: storeOf(phone), name: storeOf(phone).named(packRecord)[0]}
+		phone = n.reopen(phone, store)
+		n.pay(phone, n.wallet(), n.euro.Of(1))
+		want(n, second(phone.Receipts(n.ctx)), errBadSector) // any receipt may be a forgotten one
+		want(n, second(phone.Sync(n.ctx)), errBadSector)
+		must(phone.SyncWith(n.ctx, backup))
+		if len(markersIn(n.ctx, phone.records)) != 3 {
+			n.Error("the backup has not mended the pack")
+		}
+	}, "--shards", "1", "--replicas", "1")
+}
+
+// The sound copy is about to go into a larger pack.
+func TestADamagedPackIsMendedThoughMoreWasForgottenSince(t *testing.T) {
+	inTown(t, func(n *town) {
+		for damaged := range 2 {
+			phone, backup := n.wallet(), newMemory()
+			mark(n.ctx, phone, markersOf(3))
+			must(phone.SyncWith(n.ctx, backup))
+			stores := []*memory{storeOf(phone), backup}
+			stores[damaged].records[backup.named(packRecord)[0]] = []byte("damaged")
+			mark(n.ctx, phone, markersOf(1))
+			want(n, second(phone.SyncWith(n.ctx, backup)), nil)
+			for _, store := range stores {
+				if got := len(markersIn(n.ctx, phone.records.in(store))); got != 4 || len(store.named(packRecord)) != 1 {
+					n.Errorf("%d markers are in the packs %v", got, store.named(packRecord))
+				}
+			}
 		}
 	}, "--shards", "1", "--replicas", "1")
 }

@@ -82,7 +82,7 @@ func (w *Wallet) Receipts(ctx context.Context) (receipts []Receipt, err error) {
 		delete(w.finished, dealTagIn(name)) // so that Sync reads it again
 	}
 	w.mu.Unlock()
-	if err := cmp.Or(err, own.problems(ctx, ErrDamaged)); err != nil {
+	if err := cmp.Or(err, own.hiddenMarkers(), own.problems(ctx, ErrDamaged)); err != nil {
 		return nil, err
 	}
 	for _, name := range names {

@@ -23,6 +23,7 @@ type shelf struct {
 	mu          sync.Mutex
 	names       map[string]bool
 	unpacked    map[string][]string // the markers in each record that is one, or a pack that is not full
+	badPacks    map[string]error    // those that the latest listing could not read
 	unread      map[string]error    // listed records that could not be read
 	failedReads int
 }
@@ -82,6 +83,7 @@ func (s *shelf) put(ctx context.Context, name string, data []byte) error {
 	defer s.mu.Unlock()
 	s.names[name] = true
 	delete(s.unread, name)
+	delete(s.badPacks, name)
 	return nil
 }
 
@@ -136,6 +138,19 @@ func (all shelves) read(ctx context.Context, name string, use func([]byte) error
 		}
 	}
 	return nil
+}
+
+// copyTo gives a store a record, if another has it sound.
+func (all shelves) copyTo(ctx context.Context, s *shelf, name string) error {
+	var found []byte
+	err := all.read(ctx, name, func(data []byte) error {
+		found = data
+		return nil
+	})
+	if found == nil {
+		return err
+	}
+	return s.put(ctx, name, found)
 }
 
 // load reads and parses records, by name. It leaves out those that the shelves note as unread.

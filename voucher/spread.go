@@ -10,7 +10,7 @@ import (
 
 // spread gives each store what it lacks, and then deletes from it what is no longer needed.
 func (r *reconciliation) spread(ctx context.Context) error {
-	var failures []error
+	failures := []error{r.stores.mendPacks(ctx)}
 	for _, s := range r.stores {
 		// What is superseded is decided first, so that whatever supersedes it is among what fill stores.
 		superseded := r.superseded(s)
@@ -91,17 +91,7 @@ func (r *reconciliation) fill(ctx context.Context, s *shelf, superseded []string
 	}
 	slices.Sort(names)
 	markers := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isPackable(name) })
-	err = each(ctx, slices.DeleteFunc(names, isPackable), func(_ int, name string) error {
-		var found []byte
-		err := r.stores.read(ctx, name, func(data []byte) error {
-			found = data
-			return nil
-		})
-		if found == nil {
-			return err
-		}
-		return s.put(ctx, name, found)
-	})
+	err = each(ctx, slices.DeleteFunc(names, isPackable), func(_ int, name string) error { return r.stores.copyTo(ctx, s, name) })
 	if err != nil {
 		return err
 	}
@@ -139,8 +129,8 @@ func (r *reconciliation) lacks(s *shelf, name string) bool {
 	case unsureRecord:
 		h := r.strays[name]
 		return h != nil && s != r.stores[0] && !s.has(voucherIn(name)) && r.q.heardAt(h.id) == 0
-	case packRecord: // each store has its own, but a damaged one can be replaced
-		return s.names[name]
+	case packRecord: // each store has its own
+		return false
 	case openRecord:
 		return !s.hasReceipt(name)
 	case paidRecord, abortedRecord:

@@ -67,3 +67,36 @@ test("a damaged pack stops no payment", async () => {
   assert.deepEqual(await alice.settled(phone), [4]);
   await hasAll(alice.store);
 });
+
+test("an unreadable pack stops no payment", async () => {
+  const { alice, till, backup, mark, hasAll } = await scene();
+  await mark(3);
+  await alice.wallet.syncWith(backup);
+  const bad = alice.store.records.get(alice.store.named("f")[0] ?? "");
+  alice.store.get = async (_account, name) => {
+    if (alice.store.records.get(name) === bad) throw new Error("input/output error");
+    return alice.store.records.get(name);
+  };
+  const phone = await alice.reopen();
+  await pay(phone, await till.invoice(alice.of(1)));
+  await assert.rejects(phone.receipts(), /input\/output error/); // any receipt may be a forgotten one
+  await assert.rejects(phone.sync(), /input\/output error/);
+  await phone.syncWith(backup);
+  await hasAll(alice.store);
+});
+
+test("a damaged pack is mended though more was forgotten since", async () => {
+  for (const damaged of [0, 1]) {
+    const { alice, backup, mark, hasAll } = await scene();
+    await mark(3);
+    await alice.wallet.syncWith(backup);
+    const stores = [alice.store, backup];
+    for (const name of backup.named("f")) stores[damaged]?.records.set(name, Uint8Array.of(0));
+    await mark(1);
+    await alice.wallet.syncWith(backup);
+    for (const store of stores) {
+      await hasAll(store);
+      assert.equal(store.named("f").length, 1);
+    }
+  }
+});

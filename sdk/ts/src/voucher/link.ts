@@ -113,8 +113,10 @@ export async function claim(core: Core, text: string, options: CallOptions): Pro
 
 /** Only the device with a chip can work out its claim, so the others go by the store. */
 async function isStored({ holdings, records }: Core, payload: Hash, options: CallOptions): Promise<boolean> {
-  const [{ names }, tag] = [await holdings.look(options), records.tag(payload)];
-  return [...names]
+  const [own, tag] = [await holdings.look(options), records.tag(payload)];
+  const found = [...own.names]
     .map((name) => receiptIn(name) ?? name)
     .some((name) => dealTagIn(name) === tag && (name[0] === Kind.open || name[0] === Kind.committed));
+  if (!found) own.demandMarkers();
+  return found;
 }

@@ -6,13 +6,14 @@
 import type { CallOptions } from "../client/options.js";
 import { fromHex, toHex } from "../verify/bytes.js";
 import { demand, hasCode } from "./errors.js";
-import { each, Kind, type Records } from "./records.js";
+import { damageTo, each, Kind, MAX_FAILED_READS, type Records } from "./records.js";
 
 /** What packing needs of one. */
 interface Shelf {
   readonly records: Records;
   names: Set<string>;
   unpacked: Map<string, string[]>;
+  badPacks: Map<string, unknown>;
   put(name: string, data: Uint8Array): Promise<void>;
   delete(names: readonly string[]): Promise<void>;
 }
@@ -35,25 +36,32 @@ function parsePack(data: Uint8Array): string[] {
   });
 }
 
-/** A damaged pack is as an empty one, so it costs only its markers. `sync` reports it. One that is gone is undefined. */
+/** One that is gone is undefined. */
 async function readPack(records: Records, name: string, options: CallOptions): Promise<string[] | undefined> {
-  try {
-    const known = records.fullPacks.get(name);
-    const data = known ? undefined : await records.get(name, options);
-    const markers = data ? parsePack(data) : known;
-    if (markers && markers.length >= FULL_PACK) records.fullPacks.set(name, markers);
-    return markers;
-  } catch (error) {
-    if (hasCode(error, "damaged")) return [];
-    throw error;
-  }
+  const known = records.fullPacks.get(name);
+  const data = known ? undefined : await records.get(name, options);
+  const markers = data ? parsePack(data) : known;
+  if (markers && markers.length >= FULL_PACK) records.fullPacks.set(name, markers);
+  return markers;
 }
 
-/** Gives a shelf a new listing, with the markers in its packs. It returns whether each pack was still there. */
+/**
+ * Gives a shelf a new listing, with the markers in its packs. It returns whether each pack was still there.
+ * It passes over one that cannot be read, which costs only its markers, unless the store seems to be down.
+ */
 export async function unpack(s: Shelf, listed: readonly string[], options: CallOptions): Promise<boolean> {
-  const packs = listed.filter((name) => name[0] === Kind.pack);
-  const contents = await each(packs, options, (name) => readPack(s.records, name, options));
+  const [packs, bad] = [listed.filter((name) => name[0] === Kind.pack), new Map<string, unknown>()];
+  let failedReads = 0;
+  const contents = await each(packs, options, (name) =>
+    readPack(s.records, name, options).catch((cause) => {
+      const damaged = hasCode(cause, "damaged");
+      if (!damaged && (options.signal?.aborted || ++failedReads > MAX_FAILED_READS)) throw cause;
+      bad.set(name, damaged ? damageTo(name, cause) : cause);
+      return [];
+    }),
+  );
   s.names = new Set(listed);
+  s.badPacks = bad;
   s.unpacked = new Map(listed.filter(isPackable).map((name) => [name, [name]]));
   for (const [i, name] of packs.entries()) note(s, name, contents[i] ?? []);
   return !contents.includes(undefined);

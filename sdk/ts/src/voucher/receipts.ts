@@ -41,6 +41,7 @@ function isIncoming({ keys }: Core, p: Payment): boolean {
 export async function receipts(core: Core, options: CallOptions): Promise<Receipt[]> {
   const { holdings } = core;
   const own = await holdings.look(options);
+  own.demandMarkers();
   const markers = named([own], Kind.done + Kind.committed, Kind.done + Kind.aborted);
   const omit = new Set(markers.map((name) => dealTagIn(name.slice(1))));
   const names = named([own], Kind.committed, Kind.aborted).filter((name) => !omit.has(dealTagIn(name)));

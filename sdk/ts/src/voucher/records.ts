@@ -2,6 +2,7 @@ import { gcm } from "@noble/ciphers/aes.js";
 import { managedNonce } from "@noble/ciphers/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { CallOptions } from "../client/options.js";
+import { messageOf } from "../client/result.js";
 import { mapPooled } from "../pool.js";
 import { throwIfAborted } from "../stop.js";
 import { until } from "../time.js";
@@ -153,3 +154,9 @@ export class Records {
     return managedNonce(gcm)(this.#secret, utf8ToBytes(name));
   }
 }
+
+/** Tells a store that is down from one that cannot read a few records. */
+export const MAX_FAILED_READS = 2 * STORE_CALLS;
+
+export const damageTo = (name: string, cause: unknown) =>
+  new VoucherError("damaged", `the record ${name}: ${messageOf(cause)}`, { cause });

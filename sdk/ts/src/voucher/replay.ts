@@ -7,9 +7,9 @@ import { OutOfReachError, RationedError } from "./detour.js";
 import { Inquiry } from "./inquiry.js";
 import { parseStoredPayment } from "./parse.js";
 import type { Payment } from "./payment.js";
-import { dealTagIn, each, Kind } from "./records.js";
+import { dealTagIn, each, Kind, MAX_FAILED_READS } from "./records.js";
 import { hasEnded, isOver, outputs, proceeds, settle } from "./settle.js";
-import { MAX_FAILED_READS, named, read, throwAny } from "./shelf.js";
+import { named, read, throwAny } from "./shelf.js";
 
 /** The wallet's outputs of a paid deal, or the refunds that an aborted one may have given it. */
 const claimed = (core: Core, receipt: string, p: Payment) =>

@@ -2,10 +2,7 @@ import type { CallOptions } from "../client/options.js";
 import { messageOf } from "../client/result.js";
 import { hasCode, VoucherError } from "./errors.js";
 import { unpack } from "./packs.js";
-import { each, type Records, receiptsOf, STORE_CALLS } from "./records.js";
-
-/** Tells a store that is down from one that cannot read a few records. */
-export const MAX_FAILED_READS = 2 * STORE_CALLS;
+import { damageTo, each, MAX_FAILED_READS, type Records, receiptsOf } from "./records.js";
 
 /** Bounds how often a store is listed again, because a pack went into a larger one before it was read. */
 const MAX_LISTINGS = 3;
@@ -21,6 +18,8 @@ export class Shelf {
   names = new Set<string>();
   /** The markers in each record that is one, or a pack that is not full. */
   unpacked = new Map<string, string[]>();
+  /** The packs that the latest listing could not read, and why. */
+  badPacks = new Map<string, unknown>();
   /** The listed records that could not be read, and why. */
   readonly unread = new Map<string, unknown>();
   readonly #options: CallOptions;
@@ -57,8 +56,7 @@ export class Shelf {
       this.unread.set(name, new WithheldError(`the store lists the record ${name}, and does not return it`));
     } catch (cause) {
       const damaged = data || isDamage(cause);
-      const problem = `the record ${name}: ${messageOf(cause)}`;
-      this.unread.set(name, damaged ? new VoucherError("damaged", problem, { cause }) : cause);
+      this.unread.set(name, damaged ? damageTo(name, cause) : cause);
       if (!damaged && ++this.#failedReads > MAX_FAILED_READS) throw cause;
     }
     return undefined;
@@ -68,11 +66,17 @@ export class Shelf {
     await this.records.put(name, data, this.#options);
     this.names.add(name);
     this.unread.delete(name);
+    this.badPacks.delete(name);
   }
 
   delete(names: readonly string[]): Promise<void> {
     for (const name of names) this.names.delete(name);
     return this.records.delete(names, this.#options);
+  }
+
+  /** Throws if the store may have markers that the listing lacks. Those of a damaged pack are not hidden, but lost. */
+  demandMarkers(): void {
+    for (const problem of this.badPacks.values()) if (!isDamage(problem)) throw problem;
   }
 
   /** Why the records that are still there could not be read, but for some excuses. */
@@ -96,6 +100,12 @@ export async function read<T>(stores: readonly Shelf[], name: string, parse: (da
     if (found) return found;
   }
   return undefined;
+}
+
+/** Gives a store a record, if another has it sound. */
+export async function copyTo(stores: readonly Shelf[], s: Shelf, name: string): Promise<void> {
+  const data = await read(stores, name, (data) => data);
+  if (data) await s.put(name, data);
 }
 
 /** Reads and parses records, by name. It leaves out those that the shelves note as unread. */

@@ -2,13 +2,13 @@ import type { Reconciliation } from "./core.js";
 import { encodePayment, encodeVoucher } from "./encode.js";
 import { isPackable, pack } from "./packs.js";
 import { dealTagIn, each, isShorter, Kind, mayDelete, receiptsOf, tagIn, voucherIn } from "./records.js";
-import { named, read, type Shelf, throwAny } from "./shelf.js";
+import { copyTo, named, type Shelf, throwAny } from "./shelf.js";
 
 const isReceipt = (name: string) => name[0] === Kind.committed || name[0] === Kind.aborted;
 
 /** Gives each store what it lacks, and then deletes from it what is no longer needed. */
 export async function spread(r: Reconciliation): Promise<void> {
-  const failures: unknown[] = [];
+  const failures = await mendPacks(r.stores);
   for (const s of r.stores) {
     // What is superseded is decided first, so that whatever supersedes it is among what `fill` stores.
     let old = superseded(r, s);
@@ -20,6 +20,20 @@ export async function spread(r: Reconciliation): Promise<void> {
     for (const { id, name } of r.holdings.held.values()) if (s !== r.own && s.has(name)) r.holdings.backedUp.add(id);
   }
   throwAny(failures);
+}
+
+/**
+ * Replaces each bad pack that the other store has sound, and leaves the rest to be reported. It comes
+ * before either store is packed, which may take that copy into a larger pack. It returns its failures.
+ */
+async function mendPacks(stores: readonly Shelf[]): Promise<unknown[]> {
+  const failures: unknown[] = [];
+  for (const s of stores) for (const [name, problem] of s.badPacks) s.unread.set(name, problem);
+  for (const s of stores) {
+    const bad = [...s.unread.keys()].filter((name) => name[0] === Kind.pack && s.names.has(name));
+    for (const name of bad) await copyTo(stores, s, name).catch((error) => failures.push(error));
+  }
+  return failures;
 }
 
 /** A store's longer histories and unsure records of held vouchers, and its records of deals from which the wallet has had all. */
@@ -58,10 +72,7 @@ async function fill(r: Reconciliation, s: Shelf, old: readonly string[]): Promis
   await each(
     lacking.filter((name) => !isPackable(name)),
     options,
-    async (name) => {
-      const data = await read(stores, name, (data) => data);
-      if (data) await s.put(name, data);
-    },
+    (name) => copyTo(stores, s, name),
   );
   await pack(s, lacking.filter(isPackable));
 }
@@ -77,7 +88,7 @@ function hasLeft({ own, holdings }: Reconciliation, s: Shelf, { id, name }: { id
 /** Whether a store should get a copy of another's record. */
 function lacks({ keys, own, strays, inquiry }: Reconciliation, s: Shelf, name: string): boolean {
   if (s.has(name)) return false;
-  if (name[0] === Kind.pack) return s.names.has(name); // each store has its own, but a damaged one can be replaced
+  if (name[0] === Kind.pack) return false; // each store has its own
   if (name[0] === Kind.open) return !s.hasReceipt(name);
   if (isReceipt(name)) return !s.has(Kind.done + name);
   const [h, { known }] = [strays.get(name), inquiry];
