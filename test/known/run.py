@@ -4,7 +4,7 @@
 A script exits with 1 if its bug shows, 0 if the behaviour is right, and 2 if it could not run. Some bugs are races,
 and some scripts need a quiet machine, so the last two are reported and do not fail the run.
 With STRICT=1 in the environment, the run fails unless every script passes.
-It needs Linux, Go, openssl, strace, HAProxy and Python's cryptography.
+It needs Linux, Go, openssl, strace, HAProxy, nftables and Python's cryptography. A script names what else it needs.
 """
 
 import argparse

@@ -13,6 +13,10 @@ import urllib.parse
 from harness import core
 from harness.core import BASE, CannotRun, K, each, must, run, say, wait
 
+# Roles for deploy. By default, each node has a machine to itself.
+THREE_GATEWAYS = ("certifier",) * 7 + ("aggregator,gateway",) * 3
+THREE_MACHINES = ("certifier,aggregator,gateway",) * 3
+
 
 def family(pid):
     """A process and its descendants."""
@@ -29,18 +33,19 @@ def family(pid):
 
 
 class Machine:
-    def __init__(self, net, roles):
+    def __init__(self, net, roles, *flags):
         number = len(net.machines) + 1
         net.machines.append(self)
         self.net, self.roles, self.host, self.dir = net, roles, f"127.0.1.{number}", f"{net.top}/m{number}"
-        self.ports, self.proc, self.program = "%d-%d" % (BASE + 50 * number, BASE + 50 * number + 49), None, K
+        self.first, self.flags = BASE + 50 * number, flags
+        self.ports, self.proc, self.program = f"{self.first}-{self.first + 49}", None, K
 
     def __repr__(self):
         return self.host
 
     def join(self):
         flags = "--dir", self.dir, "--host", self.host, "--ports", self.ports, "--roles", self.roles
-        self.line = must(self.program, "join", *flags).strip()
+        self.line = must(self.program, "join", *flags, *self.flags).strip()
 
     def accept(self):
         must(self.program, "join", "--dir", self.dir, self.net.dir + "/invitation.json")
@@ -77,6 +82,19 @@ class Machine:
             n for n in names if n.startswith(prefix) and "." not in n and os.path.exists(f"{self.dir}/{n}/config.json")
         )
 
+    def pid(self, node):
+        return int(open(f"{self.dir}/{node}/pid").read().split()[0])
+
+    def admin(self, node, path):
+        """The status and body of a page of a node's admin port. The status is None if nothing answers."""
+        try:
+            c = http.client.HTTPConnection(json.load(open(f"{self.dir}/{node}/config.json"))["admin_listen"], timeout=4)
+            c.request("GET", path)
+            r = c.getresponse()
+            return r.status, r.read().decode()
+        except (OSError, http.client.HTTPException):
+            return None, ""
+
 
 class Joined(core.Net):
     def __init__(self):
@@ -84,7 +102,8 @@ class Joined(core.Net):
         self.machines, self.token, self.program = [], None, K
 
     def deploy(self, *flags, roles=("certifier",) * 7 + ("gateway",) + ("aggregator",) * 3, before_start=None):
-        each(Machine.join, [Machine(self, r) for r in roles])
+        """Deploys on the machines that have been made, and on new ones with these roles."""
+        each(Machine.join, [*self.machines, *(Machine(self, r) for r in roles)])
         open(self.top + "/machines.txt", "w").write("".join(m.line + "\n" for m in self.machines))
         archive = () if "--archive" in flags else ("--archive", self.archive)
         must(K, "init", "--dir", self.dir, "--hosts", self.top + "/machines.txt", *archive, *flags)
@@ -132,6 +151,35 @@ class Joined(core.Net):
         finally:
             core.K = K
 
+    def do(self, *args):
+        """An operator's command that must succeed."""
+        if self.op(*args)[0] != 0:
+            raise CannotRun("keelstone %s %s failed" % args[:2])
+
+    def begin_rotation(self, *flags):
+        command = self.begin("operator", "rotate", *flags)
+        self.need(lambda: command.out.seek(0) or "the operator's key is now" in command.out.read(), 40, "the new key")
+        return command
+
+    def hand_over_key(self, machines):
+        """What a certifier's operator does in a rotation."""
+        for m in machines:
+            shutil.copyfile(self.dir + "/operator/operator.json", m.dir + "/operator.new")
+            os.rename(m.dir + "/operator.new", m.dir + "/operator.json")
+
+    def rotate(self, *flags):
+        command = self.begin_rotation(*flags)
+        self.hand_over_key(self.homes("certifier"))
+        if self.finish(command, 90)[0] != 0:
+            raise CannotRun("the rotation failed")
+
+    def problems(self):
+        return [p["kind"] for p in self.status().get("problems") or []]
+
+    def kill_and_await_repair(self, dead, replica, spare):
+        dead.kill()
+        self.need(lambda: replica in spare.nodes() and self.ready(), 90, "the repair")
+
     def start_new(self):
         pass
 
@@ -145,8 +193,8 @@ class Joined(core.Net):
             if " ready  " not in row or "not ready" in row:
                 print("         |", row[:500], flush=True)
 
-    def need(self, test, seconds, what):
-        if not wait(test, seconds):
+    def need(self, test, seconds, what, every=0.25):
+        if not wait(test, seconds, every):
             self.tell()
             raise CannotRun("waited in vain for " + what)
 

@@ -1,20 +1,15 @@
 """A network with TLS and tokens, behind the shipped configuration of HAProxy."""
 
-import json
 import os
 import shutil
 import socket
 import subprocess
 from pathlib import Path
 
-from harness.core import BASE, CannotRun, K, must, wait
+from harness.core import BASE, CannotRun, edit, must, wait
 
 PORT = BASE + 450
 ADDRESS = f"127.0.0.1:{PORT}"
-
-
-def edit(path, **changes):
-    Path(path).write_text(json.dumps(json.loads(Path(path).read_text()) | changes))
 
 
 def listens():
@@ -22,8 +17,8 @@ def listens():
         return s.connect_ex(("127.0.0.1", PORT)) == 0
 
 
-def up(net, *flags):
-    """Starts both, and puts a token in the environment. The certificate is ca.pem in net.top."""
+def up(net, *flags, **settings):
+    """Starts both, with these settings for each gateway, and puts a token in the environment."""
     if not shutil.which("haproxy"):
         raise CannotRun("it needs haproxy")
     net.init(*flags)
@@ -31,11 +26,11 @@ def up(net, *flags):
     request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /CN=test -addext"
     must(*request.split(), "subjectAltName=DNS:edge1.internal,IP:127.0.0.1", "-keyout", key, "-out", cert)
     Path(net.top, "public.pem").write_text(cert.read_text() + key.read_text())
-    os.environ["KEELSTONE_TOKEN"] = json.loads(must(K, "token", "add", "--dir", net.dir, "till", "--json"))["token"]
+    os.environ["KEELSTONE_TOKEN"] = net.new_token("phones", 20000)
     for g in net.names("gateway"):
         shutil.copy(cert, f"{net.dir}/{g}/tls.crt")
         shutil.copy(key, f"{net.dir}/{g}/tls.key")
-        edit(f"{net.dir}/{g}/config.json", trusted_proxies=["127.0.0.1/32"])
+        edit(f"{net.dir}/{g}/config.json", trusted_proxies=["127.0.0.1/32"], **settings)
     edit(net.file, ca=cert.read_text(), gateways=["https://" + g for g in net.gateways])
     net.start(*net.names())
     net.need(net.ready, 90, "the network to be ready")
@@ -49,7 +44,7 @@ def up(net, *flags):
             text += line
     text = text.replace("/etc/keelstone", net.top).replace("bind :443", "bind " + ADDRESS)
     config = Path(net.top, "haproxy.cfg")
-    config.write_text(text.replace("maxconn 9000", "maxconn 400"))
+    config.write_text(text.replace("maxconn 9000", "maxconn 4000"))
     net.others.append(subprocess.Popen(["haproxy", "-db", "-f", config]))
     if not wait(listens, 10):
         raise CannotRun("haproxy did not start")
