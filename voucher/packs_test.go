@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"keelstone.example/keelstone/test/known"
 )
 
 func TestForgottenDealsLeaveAStoreNoLarger(t *testing.T) {
@@ -151,6 +153,20 @@ func TestADamagedPackIsMendedThoughMoreWasForgottenSince(t *testing.T) {
 				}
 			}
 		}
+	}, "--shards", "1", "--replicas", "1")
+}
+
+// The phone has taken its own copy into a larger pack before it sees the backup again.
+func TestOpenADamagedPackIsMendedThoughItsCopyHasGrown(t *testing.T) {
+	known.Skip(t)
+	inTown(t, func(n *town) {
+		phone, backup := n.wallet(), newMemory()
+		mark(n.ctx, phone, markersOf(3))
+		must(phone.SyncWith(n.ctx, backup))
+		backup.records[backup.named(packRecord)[0]] = []byte("damaged")
+		mark(n.ctx, phone, markersOf(1))
+		must(phone.Sync(n.ctx))
+		want(n, second(phone.SyncWith(n.ctx, backup)), nil)
 	}, "--shards", "1", "--replicas", "1")
 }
 
