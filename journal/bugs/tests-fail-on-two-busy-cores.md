@@ -28,6 +28,13 @@ So CI's stage `races` uses one thread. The detector goes by what orders two acce
 
 The tests of a switch under load allow no refusal, and one failed when other stages of CI stalled the disk for seconds. They now have a stage with nothing beside it, and their limits are unchanged. That a stalled disk leaves spends *unknown* is [a bug of the product](../the-collapse-traced.md), and is listed.
 
+## At a load of 400
+
+Two tests failed while 32 cores had a load of about 400, and the host took four tenths of their time.
+
+- `TestAMoveThatTimesOutWritesItsFolderAndSaysHowToFinish` had met [a bug of the product](rerun-says-that-a-change-which-was-made-is-called-off.md), which is fixed.
+- `TestAMachineWithReplicasOfTwoShardsIsReplacedWithNoOperator` had a third of its 200 spends a second refused, and 90 proofs came late, those that it printed by under 2 s. Nothing was lost or wrong. That fits [the collapse on starved cores](../the-collapse-traced.md), in which proofs are made and then wait in queues, but this run was not traced. The test is unchanged.
+
 ## A test that had been mended
 
 TypeScript's "a spend is refused once both its requests are" was still recorded as failing 4 times in 24. f4f7e6ec had since taken it off the wall clock. It passed 24 of 24, eight at a time, on a machine with a load of over 100.
