@@ -38,7 +38,7 @@ func (h loadHost) NewTarget() load.Target {
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger, r.fetcher)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
-		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks, Full: func() bool { return r.shortage() == wire.OutOfRoom },
+		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks, Full: r.full,
 	})
 	return load.Target{Ledger: r.ledger, Peers: r.fetcher, Ceded: r.splitter.WantCeded}
 }

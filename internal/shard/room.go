@@ -55,11 +55,23 @@ func (r *Replica) shortage() wire.Shortage {
 	return max(r.ownShortage(), r.term.followers.needed)
 }
 
+// full reports whether this replica is out of room or, if it leads, whether every majority is.
+// A leader that is full alone is about to yield, and its shard will go on taking spends.
+func (r *Replica) full() bool {
+	if r.term == nil {
+		return r.ownShortage() == wire.OutOfRoom
+	}
+	f := &r.term.followers
+	return f.needed == wire.OutOfRoom || r.ownShortage() == wire.OutOfRoom && f.noneToSpare
+}
+
 // followersRoom is what a leader knows of its followers' room.
 type followersRoom struct {
 	began   time.Duration // the term. Until a follower has had time to report, it is taken to have room
 	reports [roster.MaxReplicas]roomReport
 	needed  wire.Shortage // the worst among the followers that a majority cannot do without
+	// noneToSpare is set if too few followers have room to make a majority without the leader.
+	noneToSpare bool
 }
 
 type roomReport struct {
@@ -81,8 +93,10 @@ func (f *followersRoom) review(replicas []roster.Node, leader string, now time.D
 		}
 	}
 	slices.Sort(heard)
+	needed := len(replicas) / 2
 	f.needed = wire.NoShortage
-	if needed := len(replicas) / 2; needed > 0 && needed <= len(heard) {
+	f.noneToSpare = needed >= len(heard) || heard[needed] == wire.OutOfRoom
+	if needed > 0 && needed <= len(heard) {
 		f.needed = heard[needed-1]
 	}
 }

@@ -146,3 +146,20 @@ func TestAReplicaThatIsShortOfDiskGivesBackWhatAnEarlierSplitFreed(t *testing.T)
 	shortages["disk"](n, name, true)
 	n.until("the space is given back", func() bool { return n.leavesOnDisk(name) < before*2/3 })
 }
+
+func TestASplitGoesOnWaitingWhenOnlyTheOldLeaderIsFull(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(2, 30)
+	for _, node := range n.startSplit() {
+		shortages["disk"](n, node.Name, true)
+	}
+	n.certify(20, 10)
+	shortages["disk"](n, n.leader(0), true)
+	n.Run(12 * time.Second)
+	if len(n.cut) != 1 {
+		t.Fatal("full replicas were given the range of a shard that has room")
+	}
+	n.certify(2, 30)
+	shortages["disk"](n, n.leader(0), true) // a second of the three
+	n.until("the split is certified", func() bool { return len(n.cut) == 2 })
+}
