@@ -131,3 +131,28 @@ func TestAShardIsRecoveredFromALearnerThatAloneOutlivedIt(t *testing.T) {
 		n.spend(exitDone, "third", "bob")
 	})
 }
+
+func TestRecoverStartsOverIfTheReplicaThatGotTheBackupIsLost(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		n := startPatient(t)
+		n.spend(exitDone, "first", "bob")
+		leader := n.Leader(0)
+		round := leader.Round()
+		n.Await("idle rounds", func() bool { return leader.Round() > round+8 })
+		testnet.Kill(leader)
+		n.MustRun("backup", leader.Dir, "--out", n.Path("backup"))
+		n.destroy(0)
+
+		command := []string{"recover", "--shard", "0", "--backup", n.Path("backup")}
+		n.Run(append(command, "--dir", n.Folder(), "--timeout", "20s")...) // nobody starts the new replicas
+		n.must(os.Remove(filepath.Join(n.Folder(), shardZero[0], config.KeyFile)))
+		n.must(os.RemoveAll(filepath.Join(n.Folder(), shardZero[0])))
+		n.Run(append(command, "--dir", n.Folder(), "--timeout", "20s")...)
+		if !config.Exists(filepath.Join(n.Folder(), shardZero[0], config.KeyFile)) {
+			t.Fatal("it waited for the lost replica, and made no other")
+		}
+		n.change(command...)
+		n.spend(exitConflict, "first", "carol").is("payload", hash("bob"))
+		n.spend(exitDone, "second", "bob")
+	})
+}

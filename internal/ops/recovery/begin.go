@@ -25,7 +25,7 @@ func (r *recovery) begin(ctx context.Context, s *operator.Survey, earlier *opera
 		}
 	}
 	resumes := r.resumes(earlier)
-	if resumes && !r.allHaveWorked(s.Latest.Cut) {
+	if resumes && !r.allHaveWorked(s.Latest.Cut) && !r.mayHaveLostABackup(earlier) {
 		r.explainResuming(s)
 		return r.hearHolders(ctx) // the certifiers may have gone back since
 	}

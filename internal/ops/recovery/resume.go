@@ -30,6 +30,12 @@ func (r *recovery) resumes(earlier *operator.Change) bool {
 	return !slices.ContainsFunc(earlier.Joining, func(n roster.Node) bool { return margin[n.Shard] <= 0 })
 }
 
+// mayHaveLostABackup reports whether a shard's first replica is gone. That one gets the backup, so the
+// others may have nothing to load from. If they have, and the shard is back, the first step finds that out.
+func (r *recovery) mayHaveLostABackup(earlier *operator.Change) bool {
+	return len(r.Backups) > 0 && slices.ContainsFunc(earlier.Joining, func(n roster.Node) bool { return n.Index == 0 && r.keyIsGone(n) })
+}
+
 // keyIsGone is false in doubt. On many machines, a folder that the command wrote may have been moved to its own.
 func (r *recovery) keyIsGone(n roster.Node) bool {
 	if n.On != "" {
