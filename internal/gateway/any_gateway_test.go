@@ -142,7 +142,7 @@ func wantOutcomeAfterSilence(n *gatewaytest.Network, term *terminal, spend proof
 		return late
 	})
 	term.send(spendRequest(1, spend))
-	term.after(moment, outcomes{1: accepted})
+	term.after(moment, nil) // it is out of touch, and so promises no deadline
 	n.Do(func() { quiet = false })
 	term.after(time.Second/2, outcomes{1: certified})
 }

@@ -13,3 +13,9 @@
 **Cost.** In such a pause, a refusal of a dead shard's spend waits for one question to the seats, 500 ms at most. A covered spend that they do not prove is *unknown* 750 ms later than before, or later still while they are sending many proofs.
 
 **Tests.** `TestADeadShardsCertifiedSpendIsProvedWhileRoundsPause` fails without the fix in all four cases. `TestAGatewayThatCanConfirmNothingEndsASpendThatTheSeatsDoNotProve` and the two tests of a gateway that is cut off guard the other side.
+
+## A deadline that was not the gateway's to promise
+
+The first fix also told such a client *accepted*, with the old deadline. The fault harness then failed in one episode of power cuts: a repeat of a spend that had been certified in round 12 was promised round 20, by a gateway that had just restarted and was out of touch, and got its proof 2.3 s after that round. This cause is read from the record and the code; the run was not repeated.
+
+A gateway that is out of touch cannot tell whether a deadline is still to come. So it now promises none, as before the fix, and only fetches the proof. The test had expected the acceptance, and now requires that none comes.

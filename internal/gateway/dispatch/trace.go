@@ -166,7 +166,7 @@ func (d *Dispatcher) attendTraces() {
 			place := Acceptance{Shard: found.Shard, Position: found.Position, Deadline: found.Deadline}
 			switch covered, _ := d.progress(place); {
 			case place.Deadline == 0 || d.owners[r.ID[0]].spends.open: // a leader speaks for itself
-			case d.cameBefore(r, place.Deadline):
+			case d.inTouch && d.cameBefore(r, place.Deadline): // out of touch, it cannot tell whether that deadline is still to come
 				r.toLeader.open = false
 				d.notifyAll(r, place)
 			case covered: // otherwise it has expired, and is to be logged afresh
