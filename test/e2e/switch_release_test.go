@@ -42,7 +42,7 @@ func TestTheLastReleaseSwitchesToThisProgramAndBackUnderLoad(t *testing.T) {
 	n.ask(exitDone, "roster", "publish", "--dir", n.Folder())
 	n.Binary = last
 	wiped := n.Nodes("certifier-3")[0]
-	wiped.Kill()
+	wiped.Stop() // a kill would end its supervisor first, while the program still writes
 	n.must(os.RemoveAll(filepath.Join(wiped.Dir, "data")))
 	wiped.Start()
 	n.AwaitReady(wiped)
