@@ -44,3 +44,9 @@ TypeScript's "a spend is refused once both its requests are" was still recorded 
 `TestNoNodesWorkGrowsWithTheSquareOfTheNetwork` failed in the third of five runs on two cores, and then in 13 of 24 fresh processes. It was not the cores. Its meter missed the signatures that a signer's table checks, and the simulated nodes share those tables. Once tables were built sooner, the small network's count fell from 63 to about 34, against 170 for the large one, and the limit is five times. The meter now counts every signature: 360 and 1,311, in each of 50 runs. Nobody had changed that test, so nobody had repeated it.
 
 Those five runs were of c340aef8, without root, while the machine's other cores were overloaded. They took 18, 15, 14, 13 and 12 minutes, and the first also compiled everything.
+
+## A load that ended at a deadline
+
+One episode of power cuts broke the rule `unsettled`. Two repeats of a spend that was lost with its shard were waiting for round 18, their deadline. The harness ended its load 160 ms after that round was first seen, which ended both as *unknown*, and the checker took them for clients that had waited in vain. Rounds pause while the first shard is lost, so the episode always ends near those deadlines.
+
+The load now runs for 14 s more after the recovery, so that those outcomes are judged. The checker, the faults and the seeds are unchanged.

@@ -56,4 +56,6 @@ func (e *episode) losePowerAndShard(spoilArchive func(away, back func())) {
 			e.AwaitReady(left...)
 		}
 	})
+	// The lost log's deadlines are still to come. Their outcomes must be judged, and not cut short by the end of the load.
+	time.Sleep(14 * time.Second)
 }
